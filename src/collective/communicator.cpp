@@ -44,6 +44,8 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                continue_closing();
              }),
       time_frozen_(environment.transport.now() - environment.transport.awake()) {
+  if (charter != nullptr && charter->time_frozen) time_frozen_ = *charter->time_frozen;
+  if (charter != nullptr && !charter->time_frozen) first_call_since_freeze_ = 1;
   submit(Planner(rank_, options.members).join(membership_.seats()),
          {options.timeout, [](const std::optional<Error>&, int) {}});
 }

@@ -26,8 +26,13 @@ struct Charter {
   uint64_t generation = 0;
   uint64_t collectives = 0;  // As GroupChange::collectives.
   std::vector<Member> members;
-  /// Members that gave the change up after they had been proposed, as far as this rank knows. It does not travel.
+
+  // The rest does not travel.
+  /// Members that gave the change up after they had been proposed, as far as this rank knows.
   std::vector<int> absentees;
+  /// For how long this endpoint had been frozen in all when it agreed. A newcomer has none, and nor has a rank that had
+  /// been absent, since the others may have gone on beyond this generation.
+  std::optional<Duration> time_frozen;
 
   Charter next(const Decision& decision) const;
   /// Replaces the rank, the list and the generation in the options of the last generation, or of a newcomer.

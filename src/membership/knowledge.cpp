@@ -22,7 +22,7 @@ void code_set(Decoder& codec, RankSet& set, uint32_t size) {
     uint32_t run = 0;
     codec(run);
     codec.require(run <= size - rank);
-    if (is_in && codec.ok()) set |= first_ranks(run) << rank;
+    for (uint32_t step = 0; is_in && codec.ok() && step < run; ++step) set[rank + step] = true;
     rank += run;
   }
 }

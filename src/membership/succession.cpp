@@ -153,6 +153,8 @@ Succession::Next Succession::next() const {
   Next next{charter_.next(decision)};
   for (const int gone : ranks_in(decision.survivors & ballots_->agreement.knowledge().left))
     next.charter.absentees.push_back(new_rank(gone));
+  if (!ballots_->agreement.knowledge().absent[roster_.rank])
+    next.charter.time_frozen = roster_.transport.now() - roster_.transport.awake();
   next.options = next.charter.options_for(rank, options_);
   next.options.timeout = membership_.timeout();
   for (int index = 0; index < std::ssize(decision.newcomers); ++index) {

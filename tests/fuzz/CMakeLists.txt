@@ -2,7 +2,7 @@
 if(NOT TAKETURNS_SANITIZE MATCHES fuzzer-no-link)
   return()
 endif()
-foreach(name environment frames handles notes state wire)
+foreach(name changes environment frames handles notes state wire)
   add_executable(fuzz_${name} ${name}.cpp)
   target_include_directories(fuzz_${name} PRIVATE ${test_folders})
   target_link_libraries(fuzz_${name} PRIVATE taketurns_sim taketurns_collective)

@@ -144,10 +144,9 @@ def join(request: Any, options: Options) -> Any:
     if getattr(request, "enable_reconfigure", False):
         # Its peers may come from any launch, so its key cannot depend on one.
         endpoint = _lone_endpoint(job.keys.derive(key_file, "reconfigurable"), offer, settings)
-        members = [network.with_port(offer.hosts[0], endpoint.port)]
-        backend = backend_in(native.join(request.group_id, endpoint, "alone", 0, members, [rank], timeout, group_settings))
-        native.group_named(request.group_id).abort("it takes no calls before reconfigure()")
-        return backend
+        return backend_in(
+            native.unconfigured(request.group_id, endpoint, rank, len(job_ranks), timeout, group_settings)
+        )
     machine = socket.gethostname()
 
     world = native_group() if is_subgroup else None
@@ -187,7 +186,14 @@ def join(request: Any, options: Options) -> Any:
         ",".join([network.with_port(network.as_seen_from(host, peer), port), *more]) for peer, port, more in addresses
     ]
     carrier = native.join(
-        request.group_id, endpoint, rendezvous.name, rank, members, job_ranks if is_subgroup else [], timeout, group_settings
+        request.group_id,
+        endpoint,
+        rendezvous.name,
+        rank,
+        members,
+        job_ranks if is_subgroup else [],
+        timeout,
+        group_settings,
     )
     backend = backend_in(carrier)
     group = native.group_named(request.group_id)

@@ -150,6 +150,25 @@ TEST(Shrink, ARankThatReturnsAfterTheOthersHaveFinishedDoesNotGoOnAlone) {
   }
 }
 
+TEST(Shrink, NorDoesOneThatWasFrozenWithinAChange) {
+  for (int packets = 0; packets < 80; ++packets) {
+    ElasticJob job(3, packets + 1);
+    exclude_after_three_sums(job, {});
+    job.pass(250ms);
+    job.passes = [&job, left = packets](const sim::Datagram&) mutable {
+      if (left-- == 0) job.after(0s, [&] { job.hosts[0].pause(); });
+      return true;
+    };
+    job.pass(8s);
+    expect_one_group(job, {1, 2});
+    job.kill(1);
+    job.kill(2);
+    job.hosts[0].resume();
+    job.pass(8s);
+    EXPECT_TRUE(job.career(0).error) << packets;
+  }
+}
+
 TEST(Shrink, OnlyASideWithAQuorumGoesOn) {
   struct Case {
     int size;

@@ -25,6 +25,8 @@ class Backend final : public c10d::Backend {
   static c10::intrusive_ptr<Backend> await(NextGroup next, std::shared_ptr<GroupEndpoint> endpoint);
   const std::string& id() const { return group_->id(); }
 #ifdef C10D_BACKEND_HAS_RECONFIGURE
+  /// Refuses all calls until reconfigure(), and meanwhile reports this rank and size.
+  void await_reconfiguring(int rank, int size);
   bool supportsReconfigure() const override { return true; }
   c10d::ReconfigureHandle get_reconfigure_handle() const override;
   /// No other thread may use the backend meanwhile.

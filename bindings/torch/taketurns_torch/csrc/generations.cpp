@@ -26,7 +26,7 @@ c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const ChangeOptio
   try {
     last.call({}, [&](Group& group) { next = group.begin_change(options); });
   } catch (const Error& error) {
-    TORCH_CHECK_VALUE(error.code() != ErrorCode::invalid_argument, "taketurns: ", error.what());
+    if (error.code() == ErrorCode::invalid_argument) throw std::invalid_argument(c10::str("taketurns: ", error.what()));
     throw;
   }
   TORCH_CHECK_WITH(DistBackendError, next, "taketurns: the process group has been destroyed");
@@ -36,6 +36,12 @@ c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const ChangeOptio
 }
 
 #ifdef C10D_BACKEND_HAS_RECONFIGURE
+
+void Backend::await_reconfiguring(int rank, int size) {
+  group_->abort("it takes no calls before reconfigure()");
+  rank_ = rank;
+  size_ = size;
+}
 
 // The number keeps a process that is left over from an earlier launch out of the groups of this one.
 c10d::ReconfigureHandle Backend::get_reconfigure_handle() const {

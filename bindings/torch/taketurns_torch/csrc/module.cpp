@@ -102,6 +102,17 @@ std::unique_ptr<Carrier> join_running(const std::shared_ptr<GroupEndpoint>& endp
   return carry(Backend::await(Group::begin_join(*endpoint, options), endpoint));
 }
 
+#ifdef C10D_BACKEND_HAS_RECONFIGURE
+std::unique_ptr<Carrier> unconfigured(const std::string& id, const std::shared_ptr<GroupEndpoint>& endpoint, int rank,
+                                      int size, double timeout, const Texts& texts) {
+  GroupOptions options{.members = {endpoint->address()}, .timeout = from_seconds(timeout), .job_ranks = {rank}};
+  apply_settings(texts, options);
+  const auto backend = c10::make_intrusive<Backend>(id, endpoint, options);
+  backend->await_reconfiguring(rank, size);
+  return carry(backend);
+}
+#endif
+
 template <class Read>
 auto read_group(SharedGroup& shared, Read read) {
   std::invoke_result_t<Read, Group&> result{};
@@ -221,6 +232,9 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   module.def("join", join, without_gil);
   module.def("change", change, without_gil);
   module.def("join_running", join_running, without_gil);
+#ifdef C10D_BACKEND_HAS_RECONFIGURE
+  module.def("unconfigured", unconfigured, without_gil);
+#endif
   module.def("exit_recorder", exit_recorder);
   module.def("become_helper", become_helper);
   module.def("leave_at_exit", leave_at_exit, without_gil);
