@@ -2,8 +2,8 @@
 
     python examples/ddp/elastic.py
 
-It starts three ranks, kills rank 0 and the store with it, and then starts a fourth process. In the end each rank prints a
-digest of its weights, and the digests are equal.
+It starts three ranks, kills rank 0 and the store with it, and then starts a fourth process. In the end each rank prints
+a digest of its weights, and the digests are equal.
 """
 
 import argparse

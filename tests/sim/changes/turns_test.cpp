@@ -128,8 +128,7 @@ class SharedLink {
 
   void start(int host, const std::function<void(Trainer&)>& action) {
     const auto make = [&](Transport& core) {
-      const auto process =
-          std::make_shared<Process>(dynamic_cast<Core&>(core), tcp_, Witness::Card{processes_.size() + 1});
+      auto process = std::make_shared<Process>(dynamic_cast<Core&>(core), tcp_, Witness::Card{processes_.size() + 1});
       const auto trainer = std::make_shared<Trainer>(*process, random_.branch("rank", host), bursts_[host]);
       processes_.push_back(process.get());
       process->program = trainer;
