@@ -88,6 +88,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [order-of-collectives](order-of-collectives.md) | Let collectives overlap unless they share memory or a size class. | Narrowed: they now end in the order of their calls |
 | [groups-at-the-edges](groups-at-the-edges.md) | Average without overflow, and let a rank exit once it has done its part. | Stands |
 | [one-failure-detector](one-failure-detector.md) | Probe peers from one monitor for each endpoint, and address groups by seats. | Stands |
+| [shrinking](shrinking.md) | Agree on a group's next generation by Paxos over the detector's connections. | Stands |
 | [large-idle-groups](large-idle-groups.md) | Let idle streams sleep, and probe only the next rank often. | Stands |
 | [ending-a-call](ending-a-call.md) | Leave last words in TCP, and wait for no acknowledgement. | Stands |
 | [polling-through-a-call](polling-through-a-call.md) | Poll for as long as a small call's messages keep coming. | Stands |
