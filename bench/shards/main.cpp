@@ -2,9 +2,10 @@
 #include <CLI/CLI.hpp>
 #include <fmt/format.h>
 
-#include <atomic>
+#include <deque>
 #include <thread>
 
+#include "bare_udp.h"
 #include "harness.h"
 #include "taketurns/group.h"
 #include "tcp_pair.h"
@@ -26,7 +27,7 @@ struct Hosts {
   size_t cores = 1;
   int mtu = 9000;
   int repeats = 4;
-  bool with_tcp = true;
+  bool with_limits = true;
 };
 
 struct Contender {
@@ -51,6 +52,23 @@ Contender over_tcp(const Hosts& hosts, Burst& burst) {
       };
     }
     contender.ranks.push_back(std::make_unique<Side>([&] { return [&] { hosts.run(host, jobs); }; }));
+  }
+  return contender;
+}
+
+Contender over_bare_udp(const Hosts& hosts, Burst& burst, bool is_sealed) {
+  Contender contender{is_sealed ? "bare UDP and the cipher" : "bare UDP"};
+  std::deque<BareUdpPair> pairs;
+  while (pairs.size() < hosts.cores) pairs.emplace_back(hosts.mtu, is_sealed);
+  for (const size_t host : {0, 1}) {
+    std::vector<Side::Job> jobs(pairs.size());
+    for (size_t core = 0; core < pairs.size(); ++core) {
+      jobs[core] = [&, host, core, flow = 2 * core + host, flows = 2 * pairs.size()] {
+        for (int repeat = 0; repeat < hosts.repeats; ++repeat)
+          pairs[core].exchange(host, burst.source(flow, flows), burst.target(flow ^ 1, flows));
+      };
+    }
+    contender.ranks.push_back(std::make_unique<Side>([&] { return [&] { run_pinned(jobs, host * hosts.cores); }; }));
   }
   return contender;
 }
@@ -99,7 +117,10 @@ void measure(Contender& contender, double gigabytes_each_way) {
 void compare(const Hosts& hosts, Bytes size, const std::vector<int>& shards, int rounds) {
   Burst burst(Bytes(size.count() * 2 * hosts.ranks));
   std::vector<Contender> contenders;
-  if (hosts.with_tcp) contenders.push_back(over_tcp(hosts, burst));
+  if (hosts.with_limits) {
+    contenders.push_back(over_tcp(hosts, burst));
+    for (const bool is_sealed : {false, true}) contenders.push_back(over_bare_udp(hosts, burst, is_sealed));
+  }
   for (const int count : shards) contenders.push_back(over_groups(hosts, burst, count));
   for (int round = 0; round <= rounds; ++round) {
     for (Contender& contender : contenders) {
@@ -125,14 +146,14 @@ int main(int argc, char** argv) try {
   std::string size = "512MB";
   std::vector<int> shards{1, 0};
   int rounds = 5;
-  CLI::App app("Times ranks that send and receive at once, beside kernel TCP, and checks every byte.");
+  CLI::App app("Times ranks that send and receive at once, beside TCP and bare UDP, and checks every byte.");
   app.option_defaults()->always_capture_default();
   app.add_option("--ranks", hosts.ranks, "On each of the two hosts")->check(CLI::PositiveNumber);
   app.add_option("--cores", hosts.cores, "Of each host")->check(CLI::PositiveNumber);
   app.add_option("--size", size, "What each rank sends in one call");
   app.add_option("--repeats", hosts.repeats, "Calls in each round")->check(CLI::PositiveNumber);
   app.add_option("--shards", shards, "The counts to compare, where 0 is automatic")->delimiter(',');
-  app.add_flag("!--no-tcp", hosts.with_tcp);
+  app.add_flag("!--alone", hosts.with_limits, "Leave out TCP and bare UDP");
   app.add_option("--mtu", hosts.mtu);
   app.add_option("--rounds", rounds)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);

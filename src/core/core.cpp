@@ -275,8 +275,8 @@ class EndpointCore final : public Core {
     do {
       const ByteSpan packet = first_packet(datagram);
       if (!route(metadata, packet)) return false;
-      datagram = datagram.subspan(packet.size());
-    } while (!datagram.empty() && datagram[0] != std::byte{kind::kPadding});
+      datagram = without_padding(datagram.subspan(packet.size()));
+    } while (!datagram.empty());
     return true;
   }
 

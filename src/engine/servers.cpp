@@ -1,6 +1,7 @@
 #include "engine/servers.h"
 
 #include "os/background_thread.h"
+#include "os/core_claims.h"
 #include "os/spare_core.h"
 
 namespace taketurns {
@@ -75,6 +76,7 @@ void Servers::review() {
 void Servers::sleep_on(const Poller& poller) {
   std::exception_ptr thrown;
   calls_.leave();
+  release_core();
   try {
     poller.wait();
     if (&poller == &standby_) await_end_of_polling();
@@ -108,7 +110,14 @@ bool Servers::keeps_polling() {
   return true;
 }
 
+bool Servers::stays_awake() {
+  if (!reactor_.busy() && !keeps_polling()) return false;
+  claim_core(real_now());
+  return true;
+}
+
 void Servers::serve_in_background() {
+  allow_moves();
   calls_.enter();
   for (bool woken = true; !is_stopped_;) {
     bool busy = false;
@@ -121,7 +130,7 @@ void Servers::serve_in_background() {
         if (takes_over && external_ && !cork_.is_holding()) return schedule();
         if (woken) reactor_.poller().clear();
         step(&Reactor::serve);
-        busy = reactor_.busy() || keeps_polling();
+        busy = stays_awake();
         if (!busy) schedule();
       });
     }
@@ -156,7 +165,7 @@ void Servers::serve_until(Time deadline, const std::stop_token& stop) {
     // A wait with no time left still reads the socket, or a loop of such waits would keep everybody from doing so.
     if (!waiter.is_over() && real_now() >= deadline) step(&Reactor::serve);
     while (!waiter.is_over() && !stop.stop_requested() && real_now() < deadline) {
-      const bool busy = reactor_.busy() || keeps_polling();
+      const bool busy = stays_awake();
       if (!busy) schedule();
       caller_sleeps_ = !busy && !waiter.is_over();
       caller_sleeps_ ? sleep_on(poller) : calls_.yield();
@@ -180,7 +189,9 @@ std::optional<bool> Servers::poll() {
     if (caller_ != nullptr) return;
     if (external_) reactor_.poller().clear();
     step(&Reactor::serve);
-    polled_until_ = real_now() + kMaxBackgroundPause;
+    const Time now = real_now();
+    claim_core(now);
+    polled_until_ = now + kMaxBackgroundPause;
     leave_to_polling_caller();
   });
   polling_ = false;

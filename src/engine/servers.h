@@ -59,6 +59,8 @@ class Servers {
   void await_end_of_polling();
   /// Whether to serve again instead of sleeping. It offers the processor and the core to other threads.
   bool keeps_polling();
+  /// Whether there is work at once, or keeps_polling().
+  bool stays_awake();
   void serve_in_background();
   void leave_to_polling_caller();
   void act_now(bool caller_returns);

@@ -6,6 +6,7 @@
 #include "base/despite_exceptions.h"
 #include "lanes/lane_count.h"
 #include "os/background_thread.h"
+#include "os/core_claims.h"
 #include "os/spare_core.h"
 
 namespace taketurns {
@@ -54,7 +55,7 @@ void pause_briefly() {
 }  // namespace
 
 LanePool::LanePool(int count, std::function<void()> wake_server, Time (*now)())
-    : now_(now), count_(count), max_started_(count - 1), wake_server_(std::move(wake_server)), placement_(count) {
+    : now_(now), count_(count), max_started_(count - 1), wake_server_(std::move(wake_server)) {
   recalled();
   lanes_.reserve(max_started_);
 }
@@ -79,23 +80,24 @@ void LanePool::execute(Task& task, LaneIndex lane) noexcept {
 }
 
 void LanePool::work(Lane& lane, LaneIndex index) {
-  placement_.keep_apart(index, now_());
+  allow_moves();
+  claim_core(now_());
   lane.state = Lane::awake;
   Duration earned{};
-  for (size_t slot = 0; Task* task = await_task(lane, index, lane.mailbox[slot % Lane::kSlots], earned); ++slot) {
+  for (size_t slot = 0; Task* task = await_task(lane, lane.mailbox[slot % Lane::kSlots], earned); ++slot) {
     if (task == recalled()) continue;
     const Time began = now_();
     execute(*task, index);
     if (server_sleeps_ && server_sleeps_.exchange(false)) wake_server_();
     const Time now = now_();
     earned = std::min(earned + (now - began), kMaxEarnedSpin);
-    placement_.keep_apart(index, now);
+    claim_core(now);
   }
 }
 
 // The lane announces its sleep and then looks again, and give() fills the slot and then looks at the state. So one of
 // them always sees the other. Returns null once the pool is stopping.
-Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot, Duration& earned) {
+Task* LanePool::await_task(Lane& lane, std::atomic<Task*>& slot, Duration& earned) {
   const Duration patience = kSpin + earned;
   for (Time idle_since = kNever; slot == nullptr;) {
     if (stopping_) return nullptr;
@@ -103,14 +105,15 @@ Task* LanePool::await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot
     idle_since = std::min(idle_since, now);
     earned = std::clamp(patience - (now - idle_since), Duration{}, earned);
     if (now - idle_since < kSpin || earned > Duration{} || more_will_come_ || (is_eager(now) && core_is_spare())) {
+      claim_core(now);
       // After a longer gap, the thread that would end it may be waiting for this core.
       now - idle_since < kSpin ? pause_briefly() : std::this_thread::yield();
       continue;
     }
-    placement_.on_sleep(index);
+    release_core();
     lane.state = Lane::asleep;
     if (slot == nullptr && !stopping_) lane.state.wait(Lane::asleep);
-    placement_.keep_apart(index, now_());
+    claim_core(now_());
     lane.state = Lane::awake;
     idle_since = kNever;
   }
@@ -143,7 +146,7 @@ void LanePool::submit(Task& task, LaneIndex near) {
 
 // While other lanes are awake it runs one task at most, since they need the core to go on making more.
 void LanePool::dispatch(bool core_is_idle) {
-  placement_.note(kServingLane);
+  claim_core(now_());
   distribute();
   if (backlog_.size() < 2) backlogged_since_ = kNever;
   // Rather than sleep, it takes any task that has not begun. Its lane has a long one, or has lost its core.
@@ -225,7 +228,7 @@ void LanePool::wake(Lane& lane) {
 }
 
 void LanePool::wake_another() {
-  placement_.note(kServingLane);
+  claim_core(now_());
   // As many lanes may be waking as are awake, so their number doubles with each wake-up latency.
   int may_be_waking = std::max(1, awake_count());
   for (const std::unique_ptr<Lane>& lane : lanes_) {

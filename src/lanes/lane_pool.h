@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <thread>
@@ -10,7 +11,6 @@
 
 #include "base/prefetch.h"
 #include "base/ring.h"
-#include "lanes/lane_placement.h"
 #include "os/home_process.h"
 #include "platform/lanes.h"
 #include "taketurns/units.h"
@@ -73,7 +73,7 @@ class LanePool final : public Lanes {
 
   static void execute(Task& task, LaneIndex lane) noexcept;
   void work(Lane& lane, LaneIndex index);
-  Task* await_task(Lane& lane, LaneIndex index, std::atomic<Task*>& slot, Duration& earned);
+  Task* await_task(Lane& lane, std::atomic<Task*>& slot, Duration& earned);
 
   void distribute();
   Lane* least_loaded();
@@ -99,7 +99,6 @@ class LanePool final : public Lanes {
   int batches_in_a_row_ = 0;                  // Batches since the serving thread last caught up.
   Time backlogged_since_ = kNever;
   Time last_change_;  // The last report, or the submission that ended a time with no tasks.
-  LanePlacement placement_;
   alignas(kCacheLine) std::atomic<bool> server_sleeps_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<Time> eager_until_{};

@@ -19,6 +19,9 @@ class Layout {
   size_t next_start() const { return next_start_; }
   uint32_t room() const { return next_start_ < limit_ ? datagram_end_ - next_start_ - kDataOverhead : 0; }
 
+  /// Pads ahead of the next packet, so that it ends its datagram with this payload.
+  void pad_for(size_t payload) { next_start_ += room() - payload; }
+
   void add(size_t payload, bool may_be_followed) {
     if (next_start_ == datagrams_ * stride_) ++datagrams_;
     next_start_ = length_ = next_start_ + kDataOverhead + payload;
@@ -86,6 +89,7 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
     const uint32_t room = outbox.usable(layout.room());
     next = outbox.peek(room);
     last = !next || room == 0;
+    if (!last && next->length == room) layout.pad_for(room);  // Whole lines may not fill the rest of a datagram.
 
     const size_t before = std::exchange(on_wire, layout.length() + layout.datagrams() * framing);
     const bool ack_now = last && asks_for_ack(Bytes(on_wire), next.has_value());

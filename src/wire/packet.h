@@ -13,7 +13,7 @@ static_assert(std::endian::native == std::endian::little, "headers are copied to
 
 /// A packet's first byte.
 namespace kind {
-inline constexpr uint8_t kPadding = 0;  // This follows a data packet, and marks the rest of the datagram as padding.
+inline constexpr uint8_t kPadding = 0;  // Any number of these may follow a data packet.
 inline constexpr uint8_t kHello = 1;
 inline constexpr uint8_t kChallenge = 2;
 inline constexpr uint8_t kWelcome = 3;
@@ -86,6 +86,11 @@ inline ByteSpan first_packet(ByteSpan datagram) {
   if (datagram.size() < kDataOverhead || !kind::is_data(static_cast<uint8_t>(datagram[0]))) return datagram;
   const auto header = read_header<DataHeader>(datagram);
   return datagram.first(std::min(datagram.size(), kDataOverhead + (header.message_length - header.offset)));
+}
+
+/// Skips the padding at the start of what follows a packet.
+inline ByteSpan without_padding(ByteSpan rest) {
+  return {std::ranges::find_if(rest, [](std::byte each) { return each != std::byte{kind::kPadding}; }), rest.end()};
 }
 
 inline PacketHeader packet_header(uint8_t first_byte, SessionId session, PacketNumber number) {
