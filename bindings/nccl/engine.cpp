@@ -1,13 +1,10 @@
 #include "nccl/engine.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "base/despite_exceptions.h"
 #include "nccl/connection.h"
-#include "nccl/log.h"
 
 namespace taketurns::nccl {
 namespace {
@@ -19,39 +16,12 @@ constexpr Duration kMaxTimeBetweenPasses = std::chrono::microseconds(100);
 
 }  // namespace
 
-Engine::Engine(const Config& config, const KeyNonce& nonce, SharedReactor& shard, bool is_home)
-    : config_(config), nonce_(nonce), shard_(shard), is_home_(is_home), address_(shard.address()) {
-  start_monitor();
-  with_transport([this](Transport& transport) {
+Engine::Engine(const Config& config, const KeyNonce& nonce, Detector& detector, SharedReactor& shard, bool is_home)
+    : config_(config), nonce_(nonce), detector_(detector), shard_(shard), is_home_(is_home), address_(shard.address()) {
+  with_transport([this](Core& transport) {
     transport_ = &transport;
     check();
   });
-}
-
-// The job runs without a witness too, and a death then shows as a silence. All peers are probed, so it need not call
-// back.
-void Engine::start_monitor() {
-  std::vector<NicStatistics> nics;
-  shard_.change(Access::read, [&](Access& access) { nics = access.transport().statistics().nics; });
-  AddressList others;
-  for (const NicStatistics& nic : nics) {
-    if (nic.address && nic.address != address_ && nic.state == NicState::up) others.push_back({0, *nic.address});
-  }
-  std::unique_ptr<Witness> witness;
-  try {
-    if (config_.trust_closed_ports)
-      witness = make_witness(
-          nics.empty() ? address_ : Address().with_port(address_.port), config_.settings.ports, [] {}, key_for(nonce_));
-  } catch (const Error& error) {
-    log(LogLevel::warn, fmt::format("a death will show only after TAKETURNS_SILENCE: {}", error.what()).c_str());
-  }
-  Witness::Card card;
-  std::memcpy(&card.id, random_token().data(), sizeof card.id);
-  card.id |= 1;
-  if (witness) card = witness->card();
-  identity_ = Identity::of_this_process(address_, others, card);
-  shard_.change(Access::change,
-                [&](Access& access) { monitor_.emplace(access.transport(), card.id).set_witness(std::move(witness)); });
 }
 
 // A caller that is making passes submits its requests in the next one, where they share system calls. One that only
@@ -107,9 +77,9 @@ void Engine::submit_started() {
   for (Request* request : submitting_) request->connection->submit(*request);
 }
 
-void Engine::with_transport(const std::function<void(Transport&)>& action) {
+void Engine::with_transport(const std::function<void(Core&)>& action) {
   shard_.change(Access::change, [&](Access& access) {
-    Transport& transport = access.transport();
+    Core& transport = access.transport();
     submit_started();
     action(transport);
   });
@@ -123,7 +93,7 @@ void Engine::drop_connections() {
 }
 
 Handle Engine::make_handle() const {
-  Handle handle{.listener = identity_, .stream = random_token(), .nonce = nonce_};
+  Handle handle{.port = address_.port, .listener = detector_.identity(), .stream = random_token(), .nonce = nonce_};
   handle.tag = handle.tag_under(config_.user_key.key);
   return handle;
 }

@@ -7,7 +7,6 @@
 #include "nccl/config.h"
 #include "nccl/peer_watch.h"
 #include "nccl/shard_load.h"
-#include "peers/peer_monitor.h"
 
 namespace taketurns::nccl {
 
@@ -21,18 +20,15 @@ struct Request;
 /// that has enough work for its own thread.
 class Engine {
  public:
-  /// Call drop_connections() and close the shard before destroying this. The witness goes with it, so the shard's last
-  /// packets arrive before its end shows.
-  Engine(const Config& config, const KeyNonce& nonce, SharedReactor& shard, bool is_home);
+  /// Call drop_connections() and close the shard before destroying this.
+  Engine(const Config& config, const KeyNonce& nonce, Detector& detector, SharedReactor& shard, bool is_home);
   Engine(const Engine&) = delete;
   void drop_connections();
 
   bool runs_on(const SharedReactor& shard) const { return &shard == &shard_; }
   const Config& config() const { return config_; }
   const Address& address() const { return address_; }
-  const Identity& identity() const { return identity_; }
-  /// Null if deaths are to show only as silence. Any thread may use it.
-  Witness* witness() const { return monitor_->witness(); }
+  Detector& detector() const { return detector_; }
   /// Returns the handle for a new listener.
   Handle make_handle() const;
   /// Returns the key for connecting to the handle's listener.
@@ -44,7 +40,7 @@ class Engine {
   void start(Request& request);
   void finish(Request& request);
   /// Runs `action` on this thread, with the transport to itself and all requests submitted.
-  void with_transport(const std::function<void(Transport&)>& action);
+  void with_transport(const std::function<void(Core&)>& action);
   /// Serves the transport for one pass, unless another thread is doing so or should, or the caller has had other work
   /// since it last tested this request.
   void poll(Request& tested);
@@ -54,8 +50,7 @@ class Engine {
   void drain();
 
   /// Use the calls below only inside with_transport() and the transport's callbacks.
-  Transport& transport() { return *transport_; }
-  PeerMonitor& monitor() { return *monitor_; }
+  Core& transport() { return *transport_; }
   /// Connections to one peer that open together share a watch, whose other end their receivers share.
   std::shared_ptr<PeerWatch> watch_for(const Handle& handle);
   std::shared_ptr<PeerWatch> watch_for(const Introduction& sender);
@@ -64,7 +59,6 @@ class Engine {
   void remove(const std::shared_ptr<Connection>& connection) { connections_.erase(connection); }
 
  private:
-  void start_monitor();
   void check();
   bool is_served_by_caller() const { return !needs_own_thread_; }
   bool is_pass_due() const { return std::chrono::steady_clock::now() >= next_pass_.load(); }
@@ -74,10 +68,10 @@ class Engine {
 
   const Config& config_;
   const KeyNonce nonce_;
+  Detector& detector_;
   SharedReactor& shard_;
   const bool is_home_;
   const Address address_;
-  Identity identity_;
   std::atomic<bool> needs_own_thread_ = false;
   std::atomic<uint64_t> steps_ = 0;  // The number of starts and finishes.
   std::atomic<Time> next_pass_;
@@ -87,8 +81,7 @@ class Engine {
 
   // The members below need the transport's lock.
   std::vector<Request*> submitting_;
-  std::optional<PeerMonitor> monitor_;
-  Transport* transport_ = nullptr;
+  Core* transport_ = nullptr;
   std::set<std::shared_ptr<Connection>> connections_;
   // By the peer's endpoint for a sender, and by their own token for a receiver. The newest comes last.
   std::multimap<Token, std::shared_ptr<PeerWatch>> watches_;

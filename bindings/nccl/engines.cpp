@@ -36,6 +36,7 @@ Shards open_shards(const Config& config, const KeyNonce& nonce) {
 
 Engines::Engines(const Config& config) : config_(config), shards_(open_shards(config, nonce_)) {
   SharedReactor& home = shards_.home();
+  detector_.emplace(config_, nonce_.key_under(config_.user_key.key), home);
   const int lanes = home.change(SharedReactor::Access::read, [](auto& access) { return access.transport().lanes(); });
   log(LogLevel::info, fmt::format("listening at {} on {}, with up to {} shards of {} lanes", to_string(home.address()),
                                   config.interfaces, shards_.count(), lanes)
@@ -53,6 +54,7 @@ Engines::~Engines() {
                             .c_str());
   });
   for (Engine& engine : engines_) engine.drop_connections();
+  detector_->stop();
 }
 
 Engine& Engines::next(bool is_sender) {
@@ -61,7 +63,7 @@ Engine& Engines::next(bool is_sender) {
   const int choices = (shards_.count() - first + 1) / 2;
   SharedReactor& shard = shards_.at(first + 2 * static_cast<int>(opened_[first]++ % choices));
   const auto known = std::ranges::find_if(engines_, [&](const Engine& each) { return each.runs_on(shard); });
-  return known != engines_.end() ? *known : engines_.emplace_back(config_, nonce_, shard, &shard == &shards_.home());
+  return known != engines_.end() ? *known : engines_.emplace_back(config_, nonce_, *detector_, shard, &shard == &shards_.home());
 }
 
 void Engines::drain() {

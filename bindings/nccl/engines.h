@@ -25,10 +25,11 @@ class Engines {
  private:
   const Config config_;
   const KeyNonce nonce_ = KeyNonce::draw();
+  std::optional<Detector> detector_;
   std::mutex mutex_;  // It guards the next two.
   std::deque<Engine> engines_;
   std::array<size_t, 2> opened_{};  // Receivers and senders.
-  Shards shards_;                   // Their threads use the engines, so they stop first.
+  Shards shards_;                   // Their threads use the detector and the engines, so they stop first.
 };
 
 }  // namespace taketurns::nccl

@@ -123,13 +123,19 @@ struct Handle {
                                                      listener.describe(), user.advice()));
   }
 
+  Identity listeners_shard() const {
+    Identity shard = listener;
+    shard.port = port;
+    return shard;
+  }
+
   Tag tag_under(const Key& user_key) const {
     const std::string covered(reinterpret_cast<const char*>(this), offsetof(Handle, tag));
     return read_header<Tag>(user_key.derive("NCCL handle " + covered).bytes);
   }
 
   std::array<char, 10> format = kFormat;
-  uint16_t padding = 0;
+  uint16_t port = 0;  ///< That of the listener's shard. Its identity has the home's.
   Identity listener;
   Token stream{};
   KeyNonce nonce{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/despite_exceptions.h"
 #include "nccl/engine.h"
 #include "nccl/log.h"
 
@@ -22,11 +23,13 @@ uint64_t topic_of(const Token& stream) { return read_header<uint64_t>(std::as_by
 PeerWatch::PeerWatch(Engine& engine, const Handle& handle)
     : engine_(engine),
       peer_(handle.listener),
-      token_(random_token()),
-      sender_(engine.transport().open_sender(
-          peer_.address(engine.address()), stream_name(token_),
-          {{.timeout = kForever, .slow_heartbeat = true}, true, engine.key_for(handle)})) {
-  subscribe_to_monitor(engine.key_for(handle));
+      token_(random_token()) {
+  const Key key = engine.key_for(handle);
+  const Identity shard = handle.listeners_shard();
+  sender_ = engine.transport().open_sender(shard.address(engine.address()), stream_name(token_),
+                                           {{.timeout = kForever, .slow_heartbeat = true}, true, key});
+  engine.transport().introduce(shard.addresses(engine.address()));
+  fate_ = engine.detector().follow(peer_, key);
 }
 
 PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
@@ -36,31 +39,13 @@ PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
       receiver_(engine.transport().open_receiver(
           stream_name(token_),
           {{.timeout = kForever, .on_change = [this] { read_receipts(); }, .slow_heartbeat = true}})),
-      senders_key_(engine.key_for(introduction.nonce)) {
-  subscribe_to_monitor(std::nullopt);
-  open_line();
+      senders_key_(engine.key_for(introduction.nonce)),
+      fate_(engine.detector().follow(peer_, std::nullopt)) {
+  engine.detector().open_line(peer_, *senders_key_);
 }
 
-// Only a sender has its peer's key, so it does the probing for both.
-void PeerWatch::subscribe_to_monitor(const std::optional<Key>& key) {
-  const Config& config = engine_.config();
-  engine_.monitor().introduce(peer_.addresses(engine_.address()));
-  const PeerRoute route{.address = peer_.address(engine_.address()), .key = key, .is_dialled = key.has_value()};
-  const auto on_change = [this](int, PeerState state) {
-    if (state == PeerState::replaced) give_up({ErrorCode::peer_restarted, "it has restarted"});
-    if (state == PeerState::ended)
-      give_up({ErrorCode::peer_silent, "it is dead or cut off: it is silent, and its port is closed"});
-  };
-  subscription_.emplace(
-      engine_.monitor(), 1, config.silence, config.trust_closed_ports,
-      Subscription::Callbacks{
-          .route_to = [route](int) { return route; },
-          .describe = [this](int) { return peer_.describe(); },
-          .on_change = on_change,
-          .on_unreachable = [this](int, bool) { give_up(silent_for(engine_.config().silence, has_answered_)); }});
-  subscription_->add(0, {std::bit_cast<PeerId>(peer_.endpoint), peer_.card()});
-  subscription_->watch(0, Watch::neighbour);
-  subscription_->expect(0);
+PeerWatch::~PeerWatch() {
+  despite_exceptions([this] { engine_.detector().forget(fate_, false); });
 }
 
 // This clock runs on while the process is paused, as the peer's does.
@@ -74,19 +59,15 @@ uint64_t PeerWatch::send(const Receipt& receipt) {
   return sender_->queued().messages;
 }
 
-void PeerWatch::open_line() {
-  engine_.monitor().open_line(peer_.card(), peer_.address(engine_.address()), senders_key_);
-}
-
 bool PeerWatch::leave_word(const Token& stream, uint64_t messages) {
-  Witness* const witness = engine_.witness();
-  if (witness != nullptr && witness->leave_word(peer_.card(), {topic_of(stream), messages})) return true;
-  open_line();
-  return false;
+  Witness* const witness = engine_.detector().witness();
+  if (witness == nullptr) return false;
+  lacks_line_ = !witness->leave_word(peer_.card(), {topic_of(stream), messages});
+  return !lacks_line_;
 }
 
 uint64_t PeerWatch::word_on(const Token& stream) const {
-  const Witness* const witness = engine_.witness();
+  const Witness* const witness = engine_.detector().witness();
   return witness != nullptr ? witness->word_of(peer_.card(), topic_of(stream)).value_or(0) : 0;
 }
 
@@ -105,19 +86,17 @@ void PeerWatch::read_receipts() {
 
 void PeerWatch::check(bool in_use) {
   if (verdict_) return;
-  const Witness* const witness = engine_.witness();
+  const Witness* const witness = engine_.detector().witness();
   hears_words_ = !senders_key_ && witness != nullptr && witness->hears_words(peer_.card());
-  if (!cause_ && stream().state() == StreamState::failed) {
-    subscription_->excuse(0);
-    give_up(stream().status().error.value());
-  }
+  if (!cause_) look_for_cause();
   if (cause_) {
     const bool words_may_come = hears_words_ && witness->sight_of(peer_.card()) == Witness::Sight::ended;
     waited_for_words_ += kCheckInterval;
     if (!words_may_come || waited_for_words_ >= engine_.config().silence) verdict_ = cause_;
     return;
   }
-  if (subscription_->state(0) == PeerState::alive) {
+  if (std::exchange(lacks_line_, false)) engine_.detector().open_line(peer_, *senders_key_);
+  if (fate_->state == PeerState::alive) {
     if (std::exchange(has_warned_, false)) log(LogLevel::warn, (peer_.describe() + " answers again").c_str());
     silence_ = {};
   } else {
@@ -130,9 +109,18 @@ void PeerWatch::check(bool in_use) {
                           .c_str());
 }
 
+void PeerWatch::look_for_cause() {
+  if (fate_->state == PeerState::replaced) return give_up({ErrorCode::peer_restarted, "it has restarted"});
+  if (fate_->state == PeerState::ended)
+    return give_up({ErrorCode::peer_silent, "it is dead or cut off: it is silent, and its port is closed"});
+  if (fate_->is_unreachable) return give_up(silent_for(engine_.config().silence, has_answered_));
+  if (stream().state() != StreamState::failed) return;
+  engine_.detector().forget(fate_, true);
+  give_up(stream().status().error.value());
+}
+
 void PeerWatch::give_up(const Error& error) {
   cause_ = error;
-  subscription_->clear();
   sender_.reset();
   receiver_.reset();
 }

@@ -5,8 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "nccl/handle.h"
-#include "peers/subscription.h"
+#include "nccl/detector.h"
 
 namespace taketurns::nccl {
 
@@ -16,7 +15,7 @@ class Engine;
 /// does not count against others.
 inline constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
 
-/// Gives the connections to a peer, or those from it, the verdict of the endpoint's monitor. It also carries
+/// Gives the connections to a peer, or those from it, the verdict of the process's detector. It also carries
 /// their receipts in an urgent stream, and their receivers' last words.
 class PeerWatch {
  public:
@@ -24,7 +23,10 @@ class PeerWatch {
   PeerWatch(Engine& engine, const Handle& handle);
   /// For connections from the sender of this introduction.
   PeerWatch(Engine& engine, const Introduction& introduction);
+  PeerWatch(const PeerWatch&) = delete;
+  ~PeerWatch();
 
+  std::shared_ptr<const PeerFate> fate() const { return fate_; }
   const Identity& peer() const { return peer_; }
   const Token& token() const { return token_; }
   /// Whether a new connection may share this watch. Either end may be about to give up an older one, or have done so
@@ -61,8 +63,7 @@ class PeerWatch {
  private:
   const Stream& stream() const { return sender_ ? static_cast<const Stream&>(*sender_) : *receiver_; }
   void read_receipts();
-  void open_line();
-  void subscribe_to_monitor(const std::optional<Key>& key);
+  void look_for_cause();
   void give_up(const Error& error);
 
   Engine& engine_;
@@ -72,8 +73,9 @@ class PeerWatch {
   std::unique_ptr<SendStream> sender_;
   std::unique_ptr<ReceiveStream> receiver_;
   std::map<Token, std::function<void(uint64_t)>> subscribers_;
-  std::optional<Subscription> subscription_;
   std::optional<Key> senders_key_;
+  std::shared_ptr<PeerFate> fate_;
+  bool lacks_line_ = false;
   bool hears_words_ = false;
   Duration silence_{};
   bool has_answered_ = false;

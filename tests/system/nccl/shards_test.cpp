@@ -18,8 +18,18 @@ class Sharded : public PluginTest {
 TEST_F(Sharded, ListenersTakeHalfOfTheShardsByTurns) {
   const Net net(NCCL_PLUGIN);
   std::multiset<int> ports;
-  for (HandleBytes handle; ports.size() < 8; ports.insert(Handle::read(&handle).listener.port)) net.listen(handle);
+  for (HandleBytes handle; ports.size() < 8; ports.insert(Handle::read(&handle).port)) net.listen(handle);
   for (const int port : ports) EXPECT_EQ(ports.count(port), 4);
+}
+
+TEST_F(Sharded, AllShardsHaveOneIdentityAndWitness) {
+  const Net net(NCCL_PLUGIN);
+  std::array<HandleBytes, 2> bytes;
+  for (HandleBytes& each : bytes) net.listen(each);
+  const Handle first = Handle::read(&bytes[0]), second = Handle::read(&bytes[1]);
+  EXPECT_NE(first.port, second.port);
+  EXPECT_NE(first.listener.witness_port, 0);
+  EXPECT_TRUE(std::ranges::equal(bytes_of(first.listener), bytes_of(second.listener)));
 }
 
 TEST_F(Sharded, CarriesSlicesToARankWithAnotherNumberOfShards) {

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "engine/shared_reactor.h"
+#include "nccl/config.h"
+#include "nccl/handle.h"
+#include "peers/peer_monitor.h"
+
+namespace taketurns::nccl {
+
+/// What the detector has found out about a peer.
+struct PeerFate {
+  Witness::Card card;
+  std::atomic<bool> is_followed = false;  ///< Until then, the witness has not begun to dial it.
+  std::atomic<PeerState> state = PeerState::alive;
+  std::atomic<bool> is_unreachable = false;
+};
+
+/// The one failure detector of all the shards. Its monitor lives on the home, to which the calls about a peer are only
+/// posted. So any thread may make those, whichever shard it holds.
+class Detector {
+ public:
+  /// Call stop() and close all shards before destroying this. The witness goes with it, so their last packets arrive
+  /// before its end shows.
+  Detector(const Config& config, const Key& key, SharedReactor& home);
+  Detector(const Detector&) = delete;
+  void stop();
+
+  const Identity& identity() const { return identity_; }
+  /// Null if deaths are to show only as silence.
+  Witness* witness() const { return monitor_->witness(); }
+
+  /// With the peer's key, this end does the probing for both. Following ends by itself with a death, a restart or a
+  /// silence that has lasted too long, so that verdict stays.
+  std::shared_ptr<PeerFate> follow(const Identity& peer, const std::optional<Key>& key);
+  /// Whether the witness may be about to reach the peer.
+  bool is_connecting(const PeerFate& fate) const;
+  /// If the peer `has_left` in order, nobody takes its silence for a loss.
+  void forget(const std::shared_ptr<PeerFate>& fate, bool has_left);
+  /// As PeerMonitor::open_line().
+  void open_line(const Identity& peer, const Key& key);
+
+ private:
+  void subscribe(const std::shared_ptr<PeerFate>& fate, const Identity& peer, const std::optional<Key>& key);
+
+  const Config& config_;
+  SharedReactor& home_;
+  const Address address_;
+  Identity identity_;
+  // The rest belongs to the home.
+  bool is_stopped_ = false;
+  std::optional<PeerMonitor> monitor_;
+  std::map<std::shared_ptr<PeerFate>, Subscription> subscriptions_;
+};
+
+}  // namespace taketurns::nccl
