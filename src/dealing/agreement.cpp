@@ -15,7 +15,7 @@ Attempts::Attempts(std::string_view stream) : stream_(extend_crc(0, std::as_byte
 
 bool Attempts::is_due(uint64_t delivered) {
   const auto doublings = static_cast<int>(std::bit_width(delivered / kFirst.count()));
-  return std::exchange(attempt_, doublings) != doublings;
+  return std::exchange(last_due_, doublings) != doublings;
 }
 
 std::string Attempts::name_of_offer() const { return fmt::format("stripes/{:016x}/{}", stream_, attempt_); }

@@ -17,14 +17,17 @@ class Attempts {
 
   explicit Attempts(std::string_view stream);
 
-  /// Takes all that the first stream has delivered, and returns whether another attempt begins. They come ever more
+  /// Takes all that the first stream has delivered, and returns whether another attempt is due. They come ever more
   /// rarely. Ask during an attempt too, so that both ends skip one that falls due meanwhile.
   bool is_due(uint64_t delivered);
+  /// Begins the attempt that is due. The names are its own until the next begins, whatever falls due meanwhile.
+  void begin() { attempt_ = last_due_; }
   std::string name_of_offer() const;
   std::string name_of_stripe(size_t stripe) const;
 
  private:
   uint64_t stream_;
+  int last_due_ = 0;
   int attempt_ = 0;
 };
 

@@ -19,7 +19,7 @@ std::unique_ptr<ReceiveStream> Dealer::open_receiver(std::function<std::optional
 TaskHandle Dealer::start_task(size_t size, std::function<void()> work, std::function<void()> done) {
   const auto shard = static_cast<int>(dealing_receivers_ > 0 ? tasks_.stripe_for(size, shards_.count()) : 0);
   if (shard == ShardSet::kHome) return home_.start_task(std::move(work), std::move(done));
-  const auto task = std::make_shared<OnShard<TaskHandle>>(shards_, shard);
+  const auto task = std::make_shared<OnShard<TaskHandle>>(posts_, shard);
   task->post([work = std::move(work), done = std::move(done)](auto& there, Transport& transport) mutable {
     there.value = transport.start_task(std::move(work), [&there, done = std::move(done)]() mutable {
       const auto kept = there.shared_from_this();

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "dealing/agreement.h"
-#include "dealing/shard_set.h"
+#include "dealing/post_batches.h"
 
 namespace taketurns {
 
@@ -20,7 +20,7 @@ namespace taketurns {
 /// end. No message may be empty, and each needs a posted buffer of its own size before it is received.
 class Dealer {
  public:
-  Dealer(Transport& home, ShardSet& shards) : home_(home), shards_(shards) {}
+  Dealer(Transport& home, ShardSet& shards) : home_(home), shards_(shards), posts_(home, shards) {}
 
   /// As Transport's calls. An endpoint without other shards gets plain streams, which work with any peer's.
   std::unique_ptr<SendStream> open_sender(const Address& peer, std::string name, SenderOptions options);
@@ -40,6 +40,7 @@ class Dealer {
 
   Transport& home_;
   ShardSet& shards_;
+  PostBatches posts_;
   int dealing_receivers_ = 0;
   size_t stripes_opened_ = 0;
   Rotation tasks_;

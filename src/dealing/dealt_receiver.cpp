@@ -131,6 +131,7 @@ void DealtReceiver::follow_attempt() {
   if (offer_ && offer_->state() != StreamState::opening) return stripes_.empty() ? offer_stripes() : void();
   if (!is_due) return;
   give_up_attempt();
+  attempts_.begin();
   const std::optional<Address> sender = sender_();
   if (!sender) return;
   SenderOptions options{options_, true};
@@ -156,7 +157,7 @@ void DealtReceiver::offer_stripes() {
 
 void DealtReceiver::open_stripe(int shard) {
   const std::string name = attempts_.name_of_stripe(stripes_.size());
-  Stripe* const stripe = &stripes_.emplace_back(dealer_.shards_, shard);
+  Stripe* const stripe = &stripes_.emplace_back(dealer_.posts_, shard);
   stripe->end.post([this, stripe, name, options = options_](auto& there, Transport& transport) mutable {
     there.value.on_change = options.on_change = [this, stripe, &there] {
       End& end = there.value;

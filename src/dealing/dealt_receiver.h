@@ -42,7 +42,7 @@ class DealtReceiver final : public ReceiveStream {
     std::vector<size_t> untold;  // The sizes of the messages that the home has not been told of.
   };
   struct Stripe {
-    Stripe(ShardSet& shards, int shard) : end(shards, shard) {}
+    Stripe(PostBatches& posts, int shard) : end(posts, shard) {}
 
     OnShard<End> end;
     StripeStatus status;

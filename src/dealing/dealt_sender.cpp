@@ -97,6 +97,7 @@ void DealtSender::follow_attempt() {
   }
   if (!is_due) return;
   give_up_attempt();
+  attempts_.begin();
   if (!dealer_.shards_.is_fast()) return;
   ReceiverOptions options{options_};
   options.on_change = [this] { follow_attempt(); };
@@ -121,7 +122,7 @@ void DealtSender::open_stripes(const std::vector<uint16_t>& ports) {
 
 void DealtSender::open_stripe(int shard, const Peer& peer) {
   const std::string name = attempts_.name_of_stripe(stripes_.size());
-  Stripe* const stripe = &stripes_.emplace_back(dealer_.shards_, shard);
+  Stripe* const stripe = &stripes_.emplace_back(dealer_.posts_, shard);
   stripe->end.post([this, stripe, peer, name, options = options_](auto& there, Transport& transport) mutable {
     const auto report = [this, stripe, &there] {
       Report& latest = there.value.reported;

@@ -37,7 +37,7 @@ class DealtSender final : public SendStream {
     std::unique_ptr<DeadlineTimer> report_later;
   };
   struct Stripe {
-    Stripe(ShardSet& shards, int shard) : end(shards, shard) {}
+    Stripe(PostBatches& posts, int shard) : end(posts, shard) {}
 
     OnShard<End> end;
     Report known;

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/despite_exceptions.h"
-#include "dealing/shard_set.h"
+#include "dealing/post_batches.h"
 
 namespace taketurns {
 
@@ -39,7 +39,7 @@ class OnShard {
     bool is_abandoned_ = false;  // This belongs to the home.
   };
 
-  OnShard(ShardSet& shards, int shard) : shard_(shard), there_(std::make_shared<There>(shards)) {}
+  OnShard(PostBatches& posts, int shard) : posts_(posts), shard_(shard), there_(std::make_shared<There>(posts.shards())) {}
   OnShard(const OnShard&) = delete;
   OnShard& operator=(const OnShard&) = delete;
   ~OnShard() {
@@ -49,7 +49,7 @@ class OnShard {
 
   /// `action` takes There and the shard's Transport.
   void post(auto action) {
-    there_->shards_.post(shard_, [there = there_, action = std::move(action)](Transport& transport) mutable {
+    posts_.post(shard_, [there = there_, action = std::move(action)](Transport& transport) mutable {
       if (!there->has_ended_) action(*there, transport);
     });
   }
@@ -59,6 +59,7 @@ class OnShard {
   }
 
  private:
+  PostBatches& posts_;
   const int shard_;
   const std::shared_ptr<There> there_;
 };

@@ -99,6 +99,27 @@ TEST_P(WholeLines, ShowOnlyGenuineAndNeverTheLastNorAfterTheBufferIsHandedBack) 
   EXPECT_GT(to_.transport->statistics().packets_rejected, 20);
 }
 
+// A short datagram would end its batch.
+TEST_P(WholeLines, FillEveryDatagramBetweenMessages) {
+  dynamic_cast<Outbox&>(sender_).send_whole_lines();
+  std::vector<size_t> sizes;
+  bed_.filter = [&](const sim::Datagram& datagram) {
+    if (kind::is_data(static_cast<uint8_t>(datagram.bytes[0]))) sizes.push_back(datagram.bytes.size());
+    return true;
+  };
+  for (size_t number = 0; number < kMessages; ++number) {
+    receiver_.post(buffers_[number]);
+    sender_.send({sent_[number] = random_bytes(8192 + number * kFlaggedLine, number)});
+  }
+  bed_.run_for(1s);
+  bed_.filter = nullptr;
+  while (receiver_.has_message()) take(*receiver_.receive());
+  EXPECT_EQ(taken_, kMessages);
+  const size_t full = std::ranges::max(sizes);
+  EXPECT_LE(std::ranges::count_if(sizes, [&](size_t size) { return size < full; }), kMessages / 5);
+  EXPECT_EQ(to_.transport->statistics().packets_rejected, 0);
+}
+
 TEST_P(WholeLines, ASenderThatCutsThemFailsTheStreamAndWritesNothing) {
   receiver_.post(buffers_[0]);
   sender_.send({sent_.emplace_back(random_bytes(10'000))});

@@ -175,5 +175,17 @@ TEST(Dealing, AnAbortAtAnyMomentReachesThePeerWithItsReason) {
   }
 }
 
+// At a high rate, one end may pass the next mark before the other has named its stripes.
+TEST(Attempts, KeepTheirNamesWhileLaterOnesFallDue) {
+  Attempts attempts("s");
+  ASSERT_TRUE(attempts.is_due(Attempts::kFirst.count()));
+  attempts.begin();
+  const std::string name = attempts.name_of_stripe(1);
+  ASSERT_TRUE(attempts.is_due(2 * Attempts::kFirst.count()));
+  EXPECT_EQ(attempts.name_of_stripe(1), name);
+  attempts.begin();
+  EXPECT_NE(attempts.name_of_stripe(1), name);
+}
+
 }  // namespace
 }  // namespace taketurns
