@@ -30,7 +30,7 @@ Detector::Detector(const Config& config, const Key& key, SharedReactor& home)
   if (witness) card = witness->card();
   identity_ = Identity::of_this_process(address_, others, card);
   home_.change(Access::change,
-                [&](Access& access) { monitor_.emplace(access.transport(), card.id).set_witness(std::move(witness)); });
+               [&](Access& access) { monitor_.emplace(access.transport(), card.id).set_witness(std::move(witness)); });
 }
 
 void Detector::stop() {
@@ -65,7 +65,8 @@ void Detector::subscribe(const std::shared_ptr<PeerFate>& fate, const Identity& 
                                           .on_change = on_change,
                                           .on_unreachable = on_unreachable};
   Subscription& subscription =
-      subscriptions_.try_emplace(fate, *monitor_, 1, config_.silence, config_.trust_closed_ports, callbacks).first->second;
+      subscriptions_.try_emplace(fate, *monitor_, 1, config_.silence, config_.trust_closed_ports, callbacks)
+          .first->second;
   subscription.add(0, {std::bit_cast<PeerId>(peer.endpoint), peer.card()});
   subscription.watch(0, Watch::neighbour);
   subscription.expect(0);

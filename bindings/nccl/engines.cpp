@@ -63,7 +63,8 @@ Engine& Engines::next(bool is_sender) {
   const int choices = (shards_.count() - first + 1) / 2;
   SharedReactor& shard = shards_.at(first + 2 * static_cast<int>(opened_[first]++ % choices));
   const auto known = std::ranges::find_if(engines_, [&](const Engine& each) { return each.runs_on(shard); });
-  return known != engines_.end() ? *known : engines_.emplace_back(config_, nonce_, *detector_, shard, &shard == &shards_.home());
+  return known != engines_.end() ? *known
+                                 : engines_.emplace_back(config_, nonce_, *detector_, shard, &shard == &shards_.home());
 }
 
 void Engines::drain() {

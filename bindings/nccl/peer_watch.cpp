@@ -21,9 +21,7 @@ uint64_t topic_of(const Token& stream) { return read_header<uint64_t>(std::as_by
 }  // namespace
 
 PeerWatch::PeerWatch(Engine& engine, const Handle& handle)
-    : engine_(engine),
-      peer_(handle.listener),
-      token_(random_token()) {
+    : engine_(engine), peer_(handle.listener), token_(random_token()) {
   const Key key = engine.key_for(handle);
   const Identity shard = handle.listeners_shard();
   sender_ = engine.transport().open_sender(shard.address(engine.address()), stream_name(token_),

@@ -39,7 +39,8 @@ class OnShard {
     bool is_abandoned_ = false;  // This belongs to the home.
   };
 
-  OnShard(PostBatches& posts, int shard) : posts_(posts), shard_(shard), there_(std::make_shared<There>(posts.shards())) {}
+  OnShard(PostBatches& posts, int shard)
+      : posts_(posts), shard_(shard), there_(std::make_shared<There>(posts.shards())) {}
   OnShard(const OnShard&) = delete;
   OnShard& operator=(const OnShard&) = delete;
   ~OnShard() {

@@ -71,7 +71,8 @@ void claim_core(Time now) {
 
 void release_core() {
   const void* holder = &self;
-  if (Claim* const claim = std::exchange(self.claim, nullptr)) claim->holder.compare_exchange_strong(holder, nullptr, relaxed);
+  if (Claim* const claim = std::exchange(self.claim, nullptr))
+    claim->holder.compare_exchange_strong(holder, nullptr, relaxed);
 }
 
 }  // namespace taketurns
