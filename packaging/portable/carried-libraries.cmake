@@ -1,7 +1,7 @@
 # Stands in for the build's searches, so that every library is linked statically. They are Debian's, as in any other build.
 set(debian /usr/lib/x86_64-linux-gnu)
-add_compile_options(-idirafter/usr/include -idirafter/usr/include/x86_64-linux-gnu
-                    "SHELL:-include \"${CMAKE_CURRENT_LIST_DIR}/newer_linux.h\"")
+set(debian_headers -idirafter/usr/include -idirafter/usr/include/x86_64-linux-gnu)
+add_compile_options(${debian_headers} "SHELL:-include \"${CMAKE_CURRENT_LIST_DIR}/newer_linux.h\"")
 link_directories(${toolchain}/link)
 # The libraries export by version scripts. This hides what the Python module carries too.
 add_link_options(LINKER:--exclude-libs=libstdc++.a:libcarried_fmt.a,--as-needed)
@@ -11,6 +11,11 @@ add_library(older_glibc STATIC ${CMAKE_CURRENT_LIST_DIR}/older_glibc.c)
 add_library(carried_fmt STATIC ${CMAKE_CURRENT_LIST_DIR}/fmt.cpp)
 set_target_properties(older_glibc carried_fmt PROPERTIES POSITION_INDEPENDENT_CODE ON)
 link_libraries($<BUILD_INTERFACE:older_glibc>)
+
+# A PyTorch backend that is compiled into the wheel must keep the same rules.
+string(JOIN " " backend_compiler '${CMAKE_CXX_COMPILER}' ${debian_headers} -pthread '-L${toolchain}/link'
+       -Wl,--exclude-libs=libstdc++.a '-Wl,--whole-archive,$<TARGET_FILE:older_glibc>,--no-whole-archive')
+install(CODE "set(ENV{CXX} [[${backend_compiler}]])" COMPONENT wheel EXCLUDE_FROM_ALL)
 
 add_library(fmt::fmt ALIAS carried_fmt)
 add_library(tomlplusplus::tomlplusplus INTERFACE IMPORTED)

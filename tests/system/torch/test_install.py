@@ -1,6 +1,7 @@
 """The wheel beside PyTorch, and the backend's compile cache for a wheel that was built elsewhere."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -28,6 +29,13 @@ def test_the_two_packages_import_in_either_order():
 
 def test_no_compiler_and_no_writable_folder_are_needed():
     python("-c", JOIN, CXX="/nonexistent", XDG_CACHE_HOME="/dev/null")
+
+
+def test_the_wheel_s_backend_keeps_the_rules_of_manylinux_2_28():
+    (backend,) = extension.PREBUILT.glob("*.so")
+    needs = re.findall(r"Name: ([A-Z]+)_([\d.]+)", subprocess.check_output(["readelf", "-VW", backend], text=True))
+    newest = {"GLIBC": (2, 28), "GLIBCXX": (3, 4, 24), "CXXABI": (1, 3, 11), "GCC": (7, 0, 0)}
+    assert needs and all(tuple(map(int, version.split("."))) <= newest[kind] for kind, version in needs), needs
 
 
 def test_a_wheel_that_was_built_without_pytorch_compiles_at_first_use(tmp_path):
