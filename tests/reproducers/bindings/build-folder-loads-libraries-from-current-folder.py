@@ -9,7 +9,7 @@ write(
     "marker.c",
     f'#include <stdio.h>\n__attribute__((constructor)) static void run() {{ fclose(fopen("{WORK}/ran", "w")); }}',
 )
-sh("cc -shared -fPIC marker.c -o downloads/libisal.so.2")
+sh("cc -shared -fPIC marker.c -o downloads/liblzma.so.5")
 fooled = []
 for name in ("libnccl-net-taketurns.so", "libtaketurns.so"):
     library = os.path.join(os.path.dirname(T), name)

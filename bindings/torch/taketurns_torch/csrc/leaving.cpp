@@ -167,7 +167,8 @@ void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups
 }  // namespace
 
 void note_calling_thread() {
-  if (!has_other_thread_called && !Completer::is_own_thread() && gettid() != getpid()) has_other_thread_called = true;
+  if (!has_other_thread_called && !Completer::is_own_thread() && syscall(SYS_gettid) != getpid())
+    has_other_thread_called = true;
 }
 
 void leave(const std::shared_ptr<SharedGroup>& group) {
