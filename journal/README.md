@@ -99,6 +99,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 
 | Page | Decision | Status |
 | --- | --- | --- |
+| [portable-wheel](portable-wheel.md) | Link Debian's archives with a compiler for glibc 2.28, and keep the system's C++ runtime. | Stands |
 | [interfaces-and-packages](interfaces-and-packages.md) | Copy Python's mutable buffers by default, and build the wheel with scikit-build-core. | Stands |
 | [waiting-on-many-streams](waiting-on-many-streams.md) | Offer a level-triggered watch for each blocking call. | Stands |
 | [statistics-and-events](statistics-and-events.md) | Describe each statistic once, keep a ring of events, and export only the public interface. | Stands |
@@ -135,6 +136,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [true-rate-baseline](true-rate-baseline.md) | Record the law on the scorecard and on generated clusters at true rates. | A record |
 | [price-law](price-law.md) | A patch for true rates, with what each change gains. | Replaced by merged-price-law |
 | [explaining-verdicts](explaining-verdicts.md) | Call only jobs in turns settled, name absent workers, and give each untested promise a reason. | Stands |
+| [estimating-the-gain](estimating-the-gain.md) | Compare with TCP of several connections, over seeds. | Stands |
 | [judging-a-run](judging-a-run.md) | Judge from the logs, refuse unreadable lines, and report the jobs left out. | Stands |
 
 ## Checking and maintaining
