@@ -9,10 +9,12 @@
 #include <cstdlib>
 #include <exception>
 
+#include "thread_id.h"
+
 namespace taketurns::pytorch {
 namespace {
 
-bool can_run_handlers() { return gettid() == getpid() && Py_IsInitialized() != 0; }
+bool can_run_handlers() { return thread_id() == getpid() && Py_IsInitialized() != 0; }
 
 std::atomic<pid_t> exiting_thread = 0;
 std::atomic<pid_t> announcing_process = 0;  // A forked child's signals are not its parent's.
@@ -69,10 +71,10 @@ SleepsAtExit::~SleepsAtExit() { --reasons_to_sleep; }
 void become_helper() { ++reasons_to_sleep; }
 
 void begin_exit() {
-  if (exiting_thread.exchange(gettid()) == 0) usual_termination = std::set_terminate(sleep_or_terminate);
+  if (exiting_thread.exchange(thread_id()) == 0) usual_termination = std::set_terminate(sleep_or_terminate);
 }
 
-bool is_exiting_elsewhere() { return exiting_thread != 0 && exiting_thread != gettid(); }
+bool is_exiting_elsewhere() { return exiting_thread != 0 && exiting_thread != thread_id(); }
 
 bool interpreter_has_ended() { return Py_IsInitialized() == 0; }
 

@@ -9,6 +9,7 @@
 #include "completer.h"
 #include "log.h"
 #include "task.h"
+#include "thread_id.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -167,7 +168,7 @@ void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups
 }  // namespace
 
 void note_calling_thread() {
-  if (!has_other_thread_called && !Completer::is_own_thread() && syscall(SYS_gettid) != getpid())
+  if (!has_other_thread_called && !Completer::is_own_thread() && thread_id() != getpid())
     has_other_thread_called = true;
 }
 
