@@ -41,3 +41,4 @@ old loader. Cells are Gbit/s, as the median and range. The differences are withi
 
 - `_PYTHON_HOST_PLATFORM` set the platform's tag, but turned the ABI's into `none`. The tag is now given whole.
 - The first portable wheel was not portable when it was built beside PyTorch, since Debian's compiler still built the backend in it.
+- The newer `exception_ptr` drew a second terminate handler from the archive, so the backend's `std::set_terminate` did nothing, and daemon threads aborted the exit.

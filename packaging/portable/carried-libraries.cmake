@@ -11,6 +11,7 @@ add_library(older_glibc STATIC ${CMAKE_CURRENT_LIST_DIR}/older_glibc.c)
 add_library(carried_fmt STATIC ${CMAKE_CURRENT_LIST_DIR}/fmt.cpp)
 set_target_properties(older_glibc carried_fmt PROPERTIES POSITION_INDEPENDENT_CODE ON)
 link_libraries($<BUILD_INTERFACE:older_glibc>)
+add_link_options(LINKER:--undefined=carried_stderr) # Every binary needs that library before it comes to libstdc++.
 
 # A PyTorch backend that is compiled into the wheel must keep the same rules.
 string(JOIN " " backend_compiler '${CMAKE_CXX_COMPILER}' ${debian_headers} -pthread '-L${toolchain}/link'

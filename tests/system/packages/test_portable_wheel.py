@@ -87,6 +87,7 @@ def test_no_carried_library_can_clash_with_another_copy(binaries):
 def test_the_state_of_the_cxx_runtime_stays_in_the_system_s_library():
     """A second copy of it would miscount the exceptions in flight, or have other locales and error categories."""
     state = r"__cxa_get_globals|__cxa_throw|_Unwind_Resume|std::locale::_S_global|std::_V2::\w+_category\(\)"
+    state += r"|.*_(?:terminate|unexpected|new)_handler"
     unstripped = [file for file in BUILD.glob("wheel-portable-*/**/*.so") if "torch" not in file.parent.name]
     assert unstripped
     for library in unstripped:
