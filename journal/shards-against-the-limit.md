@@ -35,6 +35,24 @@ In normal runs the window was several times what was in flight, and at most 1% o
 
 The plugin also has one failure detector now. It lives on the home, and the other shards post to it and read its verdicts from atomics.
 
+## Together
+
+0e447a98 and e3c8fcc8 ran by turns, three times each, on an idle Zen 3 machine with 32 cores. The later commit also holds other work.
+
+| | Before | After | Bare UDP and the cipher |
+| --- | --- | --- | --- |
+| One rank on 9 cores | 42, 40, 38 | 46, 41, 41 | 54, 52, 55 |
+| Eight ranks on 16 cores | 62, 61, 59 | 63, 61, 57 | 68, 67, 72 |
+| The plugin on 6 cores | 37, 40, 28, 35, 39, 37 | 35, 44, 28, 36, 32, 32 | |
+| The same with slices of 128 KB | 26, 23, 16 | 35, 23, 15 | |
+| One lane over one TCP flow | 0.52, 0.46, 0.48 | 0.46, 0.49, 0.56 | |
+
+**No median left the old range.** The old build did not fall to half rate with large slices here, and both builds did with small ones, so the guess about placement is unconfirmed.
+With two shards forced on four cores of Zen 5, the plugin made 37, 40 and 39 before, and 35, 39 and 36 after, which may be a small loss.
+
+[The test of polling's share](alternatives/polling-share-test.patch) passed on its one seed at e3c8fcc8. A host that polls got 0.97 and 1.12 of a sleeper's bytes, and shards got 0.86 to 1.26 of a plain endpoint's.
+Single orders of starting gave 0.76 to 1.50. The cause of its earlier 0.65 was not found, and the limit of 1.4 stands.
+
 ## Tried, and not built
 
 **A smaller window toward a receiver that is behind.** Each shard had about 10 MB in flight, which no cache holds. A fixed cap on three shards gave:
