@@ -17,7 +17,7 @@ class Communicator {
     std::function<void(int rank, const Error&)> on_death;  // Also for one that is lost for the silence.
     std::function<void(int rank)> on_departure = [](int) {};
     std::function<void()> on_joined = [] {};
-    /// The next generation is agreed. Of the collectives that have failed here, those with these ids took effect.
+    /// The next generation is agreed. A collective that has failed here took effect if its id is among these.
     std::function<void(const std::vector<uint64_t>& ids)> on_settled = [](const std::vector<uint64_t>&) {};
   };
 

@@ -50,7 +50,7 @@ void Agreement::advance() {
     if (!is_quorum(present(), known_.left | (known_.excluded & ~lost_ & ~known_.dead))) return end(Status::no_quorum);
     lowest_of(present()) == rank_ ? lead() : vote();
   }
-  if (known_.is_decided) end(known_.proposal.survivors[rank_] ? Status::decided : Status::excluded);
+  if (known_.is_decided) end(is_ready_ && known_.proposal.survivors[rank_] ? Status::decided : Status::excluded);
 }
 
 void Agreement::lead() {

@@ -204,7 +204,7 @@ void Membership::on_peer_change(int rank, PeerState state) {
   if (state == PeerState::ended || state == PeerState::replaced)
     return record_death(rank, state == PeerState::replaced || claims_.contains(rank) ? restart_of(rank) : end_of(rank));
   if (state == PeerState::lost) {
-    was_cut_off_ |= neighbours_.are_all_silent();
+    was_cut_off_ |= roster_.size() == 2 || neighbours_.are_all_silent();
     record_loss(silence_of(rank));
     if (has_charter_ && !has_joined()) time_out(silence_of(rank));
   }

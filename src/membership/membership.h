@@ -39,7 +39,7 @@ class Membership : public Attendance {
   const std::optional<Error>& failure() const { return failure_; }
   /// The rank that the failure is first of all blamed on.
   std::optional<int> blamed() const { return blamed_; }
-  /// Whether this rank has heard none of several neighbours for the silence.
+  /// Whether this rank has heard none of its neighbours for the silence.
   bool was_cut_off() const { return was_cut_off_; }
   /// The ranks that have left after joining.
   const std::vector<int>& said_goodbye() const { return said_goodbye_; }

@@ -156,6 +156,7 @@ class ElasticJob : public SimulatedJob {
       data_.assign(job_.count, term() * (stay().rank + 1));
       data_[0] = static_cast<int32_t>(group_->applicants());
       const auto on_end = [this](const std::optional<Error>& error, int) {
+        failed_id_ = error ? last_id_ : 0;
         if (error) return change({});
         ++stay().succeeded;
         stay().first_sum = stay().first_sum.value_or(job_.now());
@@ -190,7 +191,7 @@ class ElasticJob : public SimulatedJob {
     }
 
     void on_changed(const Regrouping::Joined& joined) {
-      if (std::ranges::count(std::exchange(process_.settled, {}), last_id_) > 0) apply_sum();
+      if (std::ranges::count(std::exchange(process_.settled, {}), failed_id_) > 0 && failed_id_ != 0) apply_sum();
       group_ = joined.communicator;
       career_.stays.push_back(
           {joined.options.generation.value(), joined.options.rank, joined.options.members, joined.change});
@@ -209,6 +210,7 @@ class ElasticJob : public SimulatedJob {
     std::function<void()> next_step_;
     Numbers data_;
     uint64_t last_id_ = 0;
+    uint64_t failed_id_ = 0;
     Communicator* group_ = nullptr;
     std::list<Regrouping> generations_;
   };

@@ -166,6 +166,15 @@ TEST_F(CCollectives, AGroupShrinksAndTakesTheExcludedRankInAgain) {
   });
 }
 
+TEST(CGroupEndpoint, ChecksItsNumberOfShards) {
+  taketurns_key key;
+  ASSERT_OK(taketurns_key_generate(&key));
+  const taketurns_endpoint_options options{.key = &key, .listen = "127.0.0.1:0", .shards = 1000};
+  Owned<taketurns_group_endpoint, taketurns_group_endpoint_free> endpoint;
+  EXPECT_THAT(taketurns_group_endpoint_open(&options, 0, &endpoint),
+              FailsWith(TAKETURNS_INVALID_ARGUMENT, "shards is 1000"));
+}
+
 TEST_F(CCollectives, AnErrorGivesItsFailedRanks) {
   char addresses[2][TAKETURNS_ADDRESS_SIZE];
   for (const int rank : {0, 1}) ASSERT_OK(taketurns_group_endpoint_address(endpoints_[rank], addresses[rank]));
