@@ -26,9 +26,15 @@ One search drives the agreement alone, and finds each of four planted faults. Th
   next generation. Withdrawals are now carried over.
 - In 2 of 16,000 jobs **both sides went on**. A rank that was frozen within a change woke in a generation that the others had left, saw that one of them had died since, and so had a quorum.
   The guard against that began afresh in each generation, and is now carried over too.
+- In 1 of 21,000 more, both ranks of a pair went on: the first alone during a cut, and the second once it saw the first die. A rank that loses its only peer now counts as cut off.
 
 The quorum discounts the dead, so it cannot be wholly safe: to a rank that sees a death, a peer that voted first looks like one that did not. The guard covers ranks that know
 that they were away. [The manual](../docs/shrinking.md#who-goes-on) states what remains.
+
+## Time
+
+With 1,024 processes on 32 cores, the survivors had summed again 1.99 to 2.37 s after rank 0's death, in three runs. Reading sets bit by bit, in place of shifting whole ones,
+brought that to 1.82 to 1.94 s. A rank then spends 45 ms of CPU, so the shared cores set that time. A first join costs it 55 ms.
 
 ## Turns
 
