@@ -129,6 +129,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [lab-barrier](lab-barrier.md) | Use a mesh barrier for small jobs and a star for large ones. | Stands |
 | [lab-recovery](lab-recovery.md) | Have workers exchange state, and begin a new generation when history is lost. | Stands |
 | [many-hosts](many-hosts.md) | Let hosts meet in a tree, and each compute the same placement. | Stands |
+| [real-machines](real-machines.md) | Ask four machines whether jobs take turns and collectives beat TCP. | Mostly they do not |
 | [lab-authentication](lab-authentication.md) | Tag the traffic between hosts with the user's key, and refuse replays. | Stands |
 | [crowded-machine](crowded-machine.md) | Pin processes to cores on a crowded machine, and rebalance during the run. | Stands |
 | [trusting-a-run](trusting-a-run.md) | Distrust a run if over 1% of its timers are late by a twentieth of the buffer. | Stands |
