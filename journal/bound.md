@@ -21,7 +21,7 @@ late, by up to 1.6 times, though it had passed with a common rate of 1 Gbit/s. `
 
 The old guard asked whether a queue looked like TCP's, and no answer held: a crowd is almost a fixed window, and as high as TCP on a
 slow link. Now the crowd proves itself. Its flows empty the queue together every few milliseconds, with no signal but the last empty
-queue, as BBR's flows do for their minimum round trip. [The manual](../docs/how-it-works.md#the-guard) describes it.
+queue, as BBR's flows do for their minimum round trip. [The manual](../docs/internals/control-law.md#the-guard) describes it.
 
 The first prototype already had 67 on the sets. Each of these then came from reading a trace:
 

@@ -1,6 +1,6 @@
 # Delivery
 
-The design is in [the protocol](../docs/protocol.md). This page records the choices.
+The design is in [the protocol](../docs/internals/protocol.md). This page records the choices.
 
 ## What counts as delivered
 

@@ -15,7 +15,7 @@ design makes the second world impossible as often as it can, so that few healthy
 
 ## The argument
 
-[The protocol](../docs/protocol.md#fencing) has the rules. Let S be frozen from before its successor N is opened until N has delivered something.
+[The protocol](../docs/internals/protocol.md#fencing) has the rules. Let S be frozen from before its successor N is opened until N has delivered something.
 S wakes and meets a peer P.
 
 - **P served N.** Then S has an old epoch, or it is a newcomer that has been frozen, which must prove that it was opened after N. It cannot have N's

@@ -6,7 +6,7 @@ Every large collective was one ring or chain through all ranks. A simulated 4 MB
 broadcast on 256 took 129 times. An all-to-all sent blocks of up to 32 KiB as urgent data, with no congestion control at all.
 
 Figures here are times over the limit in `simulated_group`, with 8 ranks behind each 25 Gbit/s NIC and a round trip of 0.1 ms, unless they say otherwise. They are single runs.
-The closing barrier and the control law were rewritten meanwhile, so compare only within a table. [The manual](../docs/algorithms.md) describes what was built.
+The closing barrier and the control law were rewritten meanwhile, so compare only within a table. [The manual](../docs/internals/algorithms.md) describes what was built.
 
 ## One construction for every size of group
 

@@ -8,7 +8,7 @@ spurious loss. "Turn" had five meanings, "claim" three and "room" four, and many
 ## What was renamed
 
 The older pages of this journal, and the patches in `alternatives/`, still use the words on the left.
-[The glossary](../docs/glossary.md) defines the present ones.
+[The glossary](../docs/internals/glossary.md) defines the present ones.
 
 | was | is |
 | --- | --- |

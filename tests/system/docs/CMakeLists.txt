@@ -1,0 +1,1 @@
+taketurns_pytest(docs)
