@@ -150,6 +150,7 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [ci](ci.md) | Run CI in two phases: all that bears a busy machine, and then the tests in real time. | Stands |
 | [vocabulary](vocabulary.md) | Use the field's terms in the code, each with one meaning. | Stands |
 | [promises](promises.md) | List what release 0.2 promised, with the labels that the bugs and reproducers cite. | A record |
+| [earlier-results](earlier-results.md) | Keep the figures of builds before release 0.4, many of which were not measured again. | A record |
 | [bugs/](bugs) | Give each bug a page: how it showed, its cause, its fix, the cost and the test. | A record |
 | [cost-of-correctness](cost-of-correctness.md) | Keep the fixes of release 0.3, although some cost speed. | Stands |
 | [finds/](finds) | Keep the testers' reports on release 0.2, with the causes as they read them. | A record |

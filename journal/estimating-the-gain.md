@@ -8,7 +8,7 @@ The simulator's TCP had one connection, which flatters the product on an ECMP fa
 paths was rejected, since the transport moves load between paths and TCP cannot. Each connection is now a simulated host of its own, with the
 worker's clock and NIC. It has its own hash and window, and carries an equal stripe of each message.
 
-[The results](../docs/results.md#simulated-tcp) compare it with the kernel's. Three of four cases agree within their spread. With four connections on one link, the
+[The results](earlier-results.md#simulated-tcp) compare it with the kernel's. Three of four cases agree within their spread. With four connections on one link, the
 kernel's TCP is slower, so the estimate understates the gain there. The simulator needs more connections for a like effect: 1.20 with 2, 1.25 with 4, 1.26 with 8
 and 1.33 with 16. The cause was not found. One guess is the kernel baseline's stripes of 16 KB. Nothing was tuned to close the gap.
 

@@ -109,7 +109,7 @@ A queue under an eighth of the minimum round trip no longer explains a loss, whi
 
 ## What is left
 
-These variants were compared on seeds 1 to 100 of `tests/sim/promises`, so those seeds flatter the result. [The results](../docs/results.md#misses)
+These variants were compared on seeds 1 to 100 of `tests/sim/promises`, so those seeds flatter the result. [The results](earlier-results.md#misses)
 give the rates on fresh ones. Rare breaks come and go with any change to the law, also in cases that the tests list as holding.
 
 - **A first burst on a deep buffer.** The wait, the push and the drain take about six round trips. At 16 ms that is most of the slack
