@@ -19,12 +19,14 @@ from pathlib import Path
 
 import changes
 import churn
+import classes
 import collectives
 import disks
 import exits
 import files
 import flights
 import forks
+import generations
 import lanes
 import nccl
 import network
@@ -59,6 +61,8 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "nccl": nccl.check,
     "routed-nccl": nccl.check_routed,
     "nccl-exits": nccl.check_exits,
+    "two-classes": classes.check,
+    "two-classes-changing": functools.partial(classes.check, shapes=["logging", "sliced anew"]),
     "collectives": collectives.check,
     "closed-ports": collectives.check_closed_ports,
     "late-joiner": collectives.check_late_joiner,
@@ -71,6 +75,8 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "routed-files": functools.partial(files.check, routed=True),
     "routed-groups": collectives.check_routed,
     "group-exits": collectives.check_exits,
+    "generations": generations.check,
+    "elastic": generations.check_elastic,
     "planted-faults": planted.check,
     "changes": changes.check,
     "syncs": syncs.check,
@@ -89,12 +95,14 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
 }
 QUIET = {"timing", "long-outages", "outages.toml", "overlapping-faults.toml", "real-churn", "slow-receiver", "pytorch"}
 AS_ROOT = ["hung-disks", "hung-files", "dying-paths", "routed-files", "routed-groups", "group-exits"]
-AS_ROOT += ["lanes-routed", "lanes-starved", "routed-flights", "routed-nccl", "nccl-exits"]
+AS_ROOT += ["lanes-routed", "lanes-starved", "routed-flights", "routed-nccl", "nccl-exits", "generations", "elastic"]
 THROUGH_C = ["saved-cursor", "own-cursor", "seekable", "ephemeral", "refusals", "timing", "collectives", "partitions"]
 NAMES = [*CHECKS, *(f"c-{name}" for name in THROUGH_C)]
 # These hold every burst to the replay bound, which is not promised, and which a few bursts in a thousand miss.
 UNSTEADY = {"simulated-churn", "real-churn", "outages.toml", "overlapping-faults.toml"}
-STEADY = [name for name in NAMES if name not in UNSTEADY]
+# These show open faults, so tests/reproducers runs them and expects them to fail.
+OPEN = {"two-classes-changing"}
+STEADY = [name for name in NAMES if name not in UNSTEADY | OPEN]
 
 
 def run(name: str, tools: Tools, folder: Path, seed: int, seconds: float) -> bool:
@@ -141,7 +149,9 @@ def main() -> int:
     programs = [program.resolve() for program in (arguments.program, arguments.older) if program]
     sanitized = arguments.sanitized and arguments.sanitized.resolve()
     tools = Tools(programs, arguments.judge, arguments.torch_python, sanitized)
-    lacking = {"pytorch": not tools.torch_python and "--torch-python", "syncs": not shutil.which("strace") and "strace"}
+    lacking = {"syncs": not shutil.which("strace") and "strace"}
+    if not tools.torch_python:
+        lacking |= dict.fromkeys(["pytorch", "elastic"], "--torch-python")
     if not Path("/dev/loop-control").exists():
         lacking |= dict.fromkeys(["hung-disks", "hung-files"], "a loop device")
     if not network.is_possible():

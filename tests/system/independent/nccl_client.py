@@ -28,7 +28,7 @@ CALLS += " close_sender close_receiver close_listener"
 plan: dict[str, Any] = json.loads(sys.argv[1])
 os.environ.update(plan["environment"])
 rank, pool, is_new = plan["rank"], content.pool(plan["seed"]), plan["version"] == 11
-plugin = ctypes.CDLL(f"{plan['build']}/libnccl-net-taketurns.so")
+plugin = ctypes.CDLL(f"{plan['build']}/libnccl-net-{plan.get('plugin', 'taketurns')}.so")
 table = (c_void_p * len(CALLS.split())).in_dll(plugin, f"ncclNetPlugin_v{plan['version']}")
 functions = {name: ctypes.CFUNCTYPE(c_int)(at) for name, at in zip(CALLS.split(), table, strict=True) if at}
 context = c_void_p()
@@ -133,10 +133,14 @@ def connect(number: int) -> list[Channel]:
     return [Channel(receiver, 2 * number + 1 - rank, False), Channel(sender, 2 * number + rank, True)]
 
 
+def initialize() -> None:
+    call("init", *([byref(context), c_ulong(1), byref(c_int(-1)), logger, None] if is_new else [logger]))
+
+
 def main() -> None:
     aborting = threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: aborting.set())
-    call("init", *([byref(context), c_ulong(1), byref(c_int(-1)), logger, None] if is_new else [logger]))
+    initialize()
     channels = [channel for number in range(plan["channels"]) for channel in connect(number)]
     while not aborting.is_set() and (live := [c for c in channels if not c.failed and c.done < plan["slices"]]):
         moved = False
@@ -154,4 +158,5 @@ def main() -> None:
     (os._exit if plan["ending"] == "_exit" else libc.exit)(0)
 
 
-main()
+if __name__ == "__main__":
+    main()

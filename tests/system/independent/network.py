@@ -8,6 +8,7 @@ import sys
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Self
 
 from rig import Child, Rig, kill, wait_for
 
@@ -29,7 +30,48 @@ def is_possible() -> bool:
     return unshares and os.geteuid() == 0 and bool(shutil.which("nft") and shutil.which("tc"))
 
 
-class Network:
+class Namespaces:
+    """Hosts that last as long as a `with` block. They look names up in the file `hosts` of the rig's folder."""
+
+    def __init__(self, rig: Rig, hosts: int) -> None:
+        self.rig = rig
+        self._processes: list[Child] = []
+        (rig.folder / "hosts").touch()
+        (rig.folder / "nsswitch.conf").write_text("hosts: files\n")
+        self.hosts = [self._make_namespace() for _ in range(hosts)]
+
+    def entry(self, host: int) -> list[object]:
+        """The start of a command that runs on that host."""
+        return self._entry(self.hosts[host])
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        for process in self._processes:
+            kill(process)
+
+    def _spawn(self, command: list[object]) -> Child:
+        guarded = ["setpriv", "--pdeathsig", "KILL", *map(str, command)]
+        self._processes.append(subprocess.Popen(guarded, cwd=self.rig.folder, stderr=subprocess.DEVNULL))
+        return self._processes[-1]
+
+    def _make_namespace(self) -> int:
+        script = "for f in hosts nsswitch.conf; do mount --bind $f /etc/$f; done; ip link set lo up; exec sleep inf"
+        pid = self._spawn(["unshare", "--net", "--mount", "sh", "-ec", script]).pid
+        if not wait_for(lambda: Path(f"/proc/{pid}/comm").read_text() == "sleep\n", 20):
+            raise OSError("cannot make a namespace")
+        return pid
+
+    @staticmethod
+    def _entry(pid: int) -> list[object]:
+        return ["nsenter", f"--target={pid}", "--net", "--mount"]
+
+    def _run(self, pid: int, script: str) -> None:
+        subprocess.run([*map(str, self._entry(pid)), "sh", "-ec", script], check=True)
+
+
+class Network(Namespaces):
     """It can stand in for a Relay, with the sender on host 0 and the receiver on host 1, which is dialled by name.
 
     Each apply() also draws anew which paths are dead, and the MTU.
@@ -38,16 +80,14 @@ class Network:
     is_congested = True  # By a bottleneck of 1 Gbit/s and a rival TCP flow.
 
     def __init__(self, rig: Rig, hosts: int = 2) -> None:
-        self.rig, self.cut, self.harm = rig, "none", 0.0
+        super().__init__(rig, hosts)
+        self.cut, self.harm = "none", 0.0
         self.seen: Counter[str] = Counter()
         self.address, self.targets = f"{NAME}:{PORT}", [""]
         self._moves = 0
         self._names = rig.folder / "hosts"
-        self._processes: list[Child] = []
         self.move()
-        (rig.folder / "nsswitch.conf").write_text("hosts: files\n")
         self._router = self._make_namespace()
-        self.hosts = [self._make_namespace() for _ in range(hosts)]
         self._run(self._router, "echo 1 > /proc/sys/net/ipv4/ip_forward")
         for n, host in enumerate(self.hosts):
             self._run(
@@ -70,10 +110,6 @@ class Network:
     @staticmethod
     def ip(host: int) -> str:
         return f"10.0.{host}.2"
-
-    def entry(self, host: int) -> list[object]:
-        """The start of a command that runs on that host."""
-        return self._entry(self.hosts[host])
 
     def sender_address(self) -> str:
         return f"0.0.0.0:{PORT}"
@@ -114,32 +150,6 @@ class Network:
         script += "".join(f"add rule ip t c ip protocol udp {rule}\n" for rule in rules)
         subprocess.run([*map(str, self._entry(self._router)), "nft", "-f", "-"], input=script, text=True, check=True)
         return time.monotonic()
-
-    def __enter__(self) -> "Network":
-        return self
-
-    def __exit__(self, *exception: object) -> None:
-        for process in self._processes:
-            kill(process)
-
-    def _spawn(self, command: list[object]) -> Child:
-        guarded = ["setpriv", "--pdeathsig", "KILL", *map(str, command)]
-        self._processes.append(subprocess.Popen(guarded, cwd=self.rig.folder, stderr=subprocess.DEVNULL))
-        return self._processes[-1]
-
-    def _make_namespace(self) -> int:
-        script = "for f in hosts nsswitch.conf; do mount --bind $f /etc/$f; done; ip link set lo up; exec sleep inf"
-        pid = self._spawn(["unshare", "--net", "--mount", "sh", "-ec", script]).pid
-        if not wait_for(lambda: Path(f"/proc/{pid}/comm").read_text() == "sleep\n", 20):
-            raise OSError("cannot make a namespace")
-        return pid
-
-    @staticmethod
-    def _entry(pid: int) -> list[object]:
-        return ["nsenter", f"--target={pid}", "--net", "--mount"]
-
-    def _run(self, pid: int, script: str) -> None:
-        subprocess.run([*map(str, self._entry(pid)), "sh", "-ec", script], check=True)
 
 
 class FastNetwork(Network):

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import collectives
 import flights
+import generation_record
 import nccl
 from relay import Relay
 from rig import Event, Rig, events, free_address, wait_for
@@ -34,7 +35,33 @@ def expect_found(rig: Rig, name: str, words: str, judge: Callable[[], None]) -> 
     rig.counts["planted faults found"] += rig.expect(any(words in fault for fault in found), f"{name} went unseen")
 
 
+def check_generations(rig: Rig) -> None:
+    place = {"pid": 1, "generation": 0, "rank": 1, "size": 3}
+    first = place | {"last": None, "previous_ranks": []}
+    change = place | {"generation": 1, "size": 2, "last": 0, "previous_ranks": [0, 1], "previous_collectives": 1}
+    call = place | {"name": "broadcast", "index": 0, "root": 0, "took_effect": True}
+    call |= {"result": [generation_record.factor(0, 0, 0)]}
+    step = {"number": 1, "before": 10, "after": 11}
+    record = {"generation": [first, change], "call": [call], "step": [step], "out": []}
+    rig.faults += generation_record.broken_promises(record)
+    for words, what, forged in [
+        ("TWO processes", "generation", first | {"pid": 2}),
+        ("TWO sizes", "generation", change | {"size": 3}),
+        ("DISAGREE", "generation", change | {"previous_collectives": 2}),
+        ("WRONG previous", "generation", change | {"previous_ranks": [0, 2]}),
+        ("ORDER", "generation", change | {"previous_ranks": [None, 1]}),
+        ("WRONG result", "call", call | {"result": [None]}),
+        ("DROPPED", "call", call | {"took_effect": False}),
+        ("LATER", "call", call | {"index": 1}),
+        ("WEIGHTS", "step", step | {"after": 12}),
+        ("WEIGHTS", "step", step | {"number": 2}),
+    ]:
+        faults = generation_record.broken_promises(record | {what: [*record[what], forged]})
+        rig.counts["planted faults found"] += rig.expect(words in "".join(faults), f"{forged} went unseen")
+
+
 def check(rig: Rig) -> None:
+    check_generations(rig)
     with Relay(free_address(), rig.seed) as relay:
         pair = Pair(rig, relay, "cursor", 1, 10_000, pause=0.005)
         rig.expect(wait_for(lambda: len(events(pair.ledger(0), "got")) > 20, 60), "no data")

@@ -1,0 +1,46 @@
+"""Hosts with several NICs. The n-th NICs of all hosts share a switch and a subnet, and these rails do not connect."""
+
+from collections.abc import Iterable
+
+from network import Namespaces
+from rig import Rig
+
+
+class Rails(Namespaces):
+    def __init__(self, rig: Rig, hosts: int, nics: int, loss: float) -> None:
+        super().__init__(rig, hosts)
+        self.nics = range(nics)
+        self.interfaces = ",".join(f"eth{nic}" for nic in self.nics)
+        self._losing = f"meta l4proto udp numgen random mod 10000 < {round(loss * 10000)}"
+        self._switch = self._make_namespace()
+        for nic in self.nics:
+            self._run(self._switch, f"ip link add name rail{nic} up type bridge")
+            for host, pid in enumerate(self.hosts):
+                link = f"name {self.port(host, nic)} master rail{nic} up type veth peer eth{nic} netns {pid}"
+                self._run(self._switch, f"ip link add {link}")
+                self.restore(host, nic)
+        self.drop()
+
+    @staticmethod
+    def ip(host: int, nic: int = 0) -> str:
+        return f"10.77.{nic}.{host + 1}"
+
+    @staticmethod
+    def port(host: int, nic: int) -> str:
+        return f"port{host}_{nic}"
+
+    def on_host(self, host: int, script: str) -> None:
+        self._run(self.hosts[host], script)
+
+    def restore(self, host: int, nic: int) -> None:
+        self.on_host(host, f"ip address replace {self.ip(host, nic)}/24 dev eth{nic}; ip link set eth{nic} up")
+
+    def between(self, sources: Iterable[int], targets: Iterable[int]) -> str:
+        """A rule that matches all that the first hosts send to the second."""
+        ports = [",".join(self.port(host, nic) for host in side for nic in self.nics) for side in (sources, targets)]
+        return "iifname {{ {} }} oifname {{ {} }}".format(*ports)
+
+    def drop(self, *rules: str) -> None:
+        """Replaces the switch's rules. They apply to TCP and ARP too."""
+        chain = "type filter hook forward priority 0;" + "".join(f"{rule} drop;" for rule in (*rules, self._losing))
+        self._run(self._switch, f"nft 'flush ruleset; table bridge faults {{ chain cuts {{ {chain} }}; }}'")
