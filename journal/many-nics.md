@@ -51,7 +51,7 @@ other. Link-local IPv6 addresses have neither fault, so they are preferred on su
 ## What it costs, and what is left
 
 - A rail must pass both ways. One that works in one direction is left unused.
-- [Last words](../docs/collectives.md#exiting) go over one TCP connection, which a dead NIC would lose. With several NICs, small operations wait for acknowledgements, which is one more crossing.
+- [Last words](../docs/internals/groups.md#exiting) go over one TCP connection, which a dead NIC would lose. With several NICs, small operations wait for acknowledgements, which is one more crossing.
 - PyTorch's store and NCCL's bootstrap do not fail over.
 - After the loss of a NIC that carried nearly everything, the flow meets the slow one at its old rate unless rates are stated, and pauses until the controller
   has come down. Scaling the rate by the share that is left should cure that, and was not tried.

@@ -14,7 +14,7 @@ byte is checked. Two of its own faults would have flattered the plugin or misled
 
 ## Receiving in place
 
-[The manual](../docs/nccl.md#receiving-in-place) has the four rules. The sender cuts fragments at whole lines, which costs 1 to 2% more
+[The manual](../docs/internals/nccl.md#receiving-in-place) has the four rules. The sender cuts fragments at whole lines, which costs 1 to 2% more
 packets. Having the receiver hold back each packet's partial lines would avoid that, but needs state for every gap, and was not built.
 
 | Decrypting 8,832 bytes into cold memory | ps a byte | Verdict |

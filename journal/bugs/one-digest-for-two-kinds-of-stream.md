@@ -19,7 +19,7 @@ two streams that only shared their first record (`durable/shared-header-spoils-a
 A digest that has turned into a CRC now keeps its fingerprint beside it, which is returned where a new stream began or is asked to seek.
 
 For two streams at the very same bytes, no fix is possible with that call. No number equals both, so one of the cursors would have to change. The old one can become a fingerprint
-only by the conversion in [the manual](../../docs/promises.md#streams-from-earlier-releases), since the library does not have its bytes.
+only by the conversion in [the manual](../../docs/internals/streams.md#streams-from-earlier-releases), since the library does not have its bytes.
 That conversion ends the trouble, and so does an endpoint for each kind.
 
 ## Cost
