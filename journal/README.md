@@ -4,8 +4,23 @@ Each page records one design decision: the problem, the options, what was measur
 the code of that time, and [the results](../docs/results.md) have the current ones. Older pages use
 [older words](vocabulary.md). [alternatives/](alternatives/README.md) keeps the designs that lost.
 
-To understand today's control law, read [why turns emerge](00-why-turns-emerge.md), [the small law](small-law.md),
-[the guard](guard.md) and [the price law](merged-price-law.md), in that order.
+## Start here
+
+| Question | Read, in this order |
+| --- | --- |
+| Why do jobs fall into turns? | [Why turns emerge](00-why-turns-emerge.md) |
+| Why is the control law as it is? | [The small law](small-law.md), [the bound](bound.md), [the price law](merged-price-law.md) |
+| Why not build on TCP or QUIC? | [A transport on UDP](own-udp-transport.md), [many paths](many-paths.md) |
+| How does delivery survive crashes? | [Delivery](delivery.md), [fencing](fencing.md), [resuming](resuming.md) |
+| How does a job survive a lost rank? | [One failure detector](one-failure-detector.md), [shrinking](shrinking.md) |
+| What limits the speed? | [The cost of a byte](cost-of-a-byte.md), [shards against the limit](shards-against-the-limit.md), [plans](plans.md) |
+| Where does it fall short? | [Real machines](real-machines.md), [the late floor](late-floor.md) |
+| How are the promises checked? | [The fault search](fault-search.md), [the independent check](independent-check.md) |
+| Has this bug been seen before? | `grep -ril WORD journal/bugs`. Each bug has a page, named after its symptom. |
+
+The rest of this page lists every decision by subject: [the control law](#the-control-law), [the protocol](#the-protocol),
+[the data path](#the-data-path-and-the-runtime), [collectives](#collectives), [interfaces](#interfaces), [the lab](#the-lab) and
+[checking](#checking-and-maintaining). [Earlier control laws](#earlier-control-laws) come last.
 
 ## The control law
 
@@ -15,7 +30,6 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [small-law](small-law.md) | Set the rate to a bid divided by a power of the queue, and give each job a budget of weight. | Stands |
 | [merged-price-law](merged-price-law.md) | Use one curve for all rates, learn the buffer, and wrap the law in its guard. | Stands |
 | [late-floor](late-floor.md) | Why the price law misses its targets, and a patch for long bursts, crowds and overload. | Not merged |
-| [guard](guard.md) | Detect competing traffic by lifting the queue, falling silent, and seeing whether it drains. | Replaced by bound |
 | [bound](bound.md) | Apply the floor last, and detect competing traffic by drains that all flows make together. | Stands |
 | [delay-floor](delay-floor.md) | Correct the measured queue for packet size, the sender's own lead, clock drift and jitter. | Stands |
 | [busy-hosts](busy-hosts.md) | Keep the host's transmit queue filled, so that a descheduled sender does not idle the link. | Stands |
@@ -25,22 +39,9 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [long-bursts](long-bursts.md) | Limit the length that lowers a burst's weight, so that long bursts take turns too. | Not yet enough |
 | [overlapped-buckets](overlapped-buckets.md) | Let buckets that are sent during computing give way. | Simplified by training-styles |
 | [bytes-that-are-not-progress](bytes-that-are-not-progress.md) | Count only acknowledged bytes as a burst's progress. | Stands |
-
-## Earlier control laws
-
-| Page | Decision | Status |
-| --- | --- | --- |
-| [urgency-in-the-fluid-model](urgency-in-the-fluid-model.md) | Search for the law's terms in a fluid model. | Replaced by urgency-in-packets |
-| [urgency-in-packets](urgency-in-packets.md) | Fit those terms to real queues. | Replaced by flatter-shares |
-| [flatter-shares](flatter-shares.md) | Flatten the weights to keep the 1.5x bound. | Replaced by small-law |
-| [joint-bursts](joint-bursts.md) | Use steeper weights for jobs whose workers all send. | Replaced by small-law |
-| [price-loop](price-loop.md) | Steady the loop from delay to rate for long round trips. | Replaced by small-law |
-| [path-length](path-length.md) | Count a path's routers by the TTL, and let a longer path bid more. | The idea stands, in small-law |
-| [unknown-nic-rate](unknown-nic-rate.md) | Cap an unknown NIC rate at a multiple of the best rate seen. | The idea stands, in small-law |
-| [shared-first-window](shared-first-window.md) | Divide the first window among an endpoint's busy flows. | The idea stands, in small-law |
-| [beside-cubic](beside-cubic.md) | Compete as soon as a flow starves, and test the queue afterwards. | Replaced by trust |
-| [trust](trust.md) | Test the queue before competing. | Replaced by guard |
-| [baseline](baseline.md) | Compare the later versions of that law against commit 36c8b79. | Historical |
+| [real-rings](real-rings.md) | Allow for a real thread's passes, where a buffer holds only a few batches. | Stands |
+| [switch-class](switch-class.md) | Mark the data, and run no guard where the operator gives it a class. | Stands |
+| [real-machines](real-machines.md) | Ask four machines whether jobs take turns and collectives beat TCP. | Mostly they do not |
 
 ## The protocol
 
@@ -123,20 +124,15 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [software-switch](software-switch.md) | Compute exact packet times, and wake in coarse rounds. | Stands |
 | [kernel-fabric](kernel-fabric.md) | Compare with the kernel's TCPs on namespaces, veth and tbf, in equal batches. | Stands |
 | [polled-links](polled-links.md) | At true rates, time the kernel fabric's links from a poller, and check bursts while the job computes. | Stands |
-| [real-rings](real-rings.md) | Allow for a real thread's passes, where a buffer holds only a few batches. | Stands |
-| [switch-class](switch-class.md) | Mark the data, and run no guard where the operator gives it a class. | Stands |
 | [lab-fabrics](lab-fabrics.md) | Play ECMP, classes, policers and delay on all three fabrics. | Stands |
 | [lab-barrier](lab-barrier.md) | Use a mesh barrier for small jobs and a star for large ones. | Stands |
 | [lab-recovery](lab-recovery.md) | Have workers exchange state, and begin a new generation when history is lost. | Stands |
 | [many-hosts](many-hosts.md) | Let hosts meet in a tree, and each compute the same placement. | Stands |
-| [real-machines](real-machines.md) | Ask four machines whether jobs take turns and collectives beat TCP. | Mostly they do not |
 | [lab-authentication](lab-authentication.md) | Tag the traffic between hosts with the user's key, and refuse replays. | Stands |
 | [crowded-machine](crowded-machine.md) | Pin processes to cores on a crowded machine, and rebalance during the run. | Stands |
 | [trusting-a-run](trusting-a-run.md) | Distrust a run if over 1% of its timers are late by a twentieth of the buffer. | Stands |
 | [measured-hosts](measured-hosts.md) | Simulate late wake-ups, interrupts, the cost of batches and a NIC that blocks, on request. | Stands |
 | [central-order](central-order.md) | Compare with a central scheduler in a fluid model. | Stands |
-| [true-rate-baseline](true-rate-baseline.md) | Record the law on the scorecard and on generated clusters at true rates. | A record |
-| [price-law](price-law.md) | A patch for true rates, with what each change gains. | Replaced by merged-price-law |
 | [explaining-verdicts](explaining-verdicts.md) | Call only jobs in turns settled, name absent workers, and give each untested promise a reason. | Stands |
 | [estimating-the-gain](estimating-the-gain.md) | Compare with TCP of several connections, over seeds. | Stands |
 | [judging-a-run](judging-a-run.md) | Judge from the logs, refuse unreadable lines, and report the jobs left out. | Stands |
@@ -154,3 +150,22 @@ To understand today's control law, read [why turns emerge](00-why-turns-emerge.m
 | [bugs/](bugs) | Give each bug a page: how it showed, its cause, its fix, the cost and the test. | A record |
 | [cost-of-correctness](cost-of-correctness.md) | Keep the fixes of release 0.3, although some cost speed. | Stands |
 | [finds/](finds) | Keep the testers' reports on release 0.2, with the causes as they read them. | A record |
+
+## Earlier control laws
+
+| Page | Decision | Status |
+| --- | --- | --- |
+| [urgency-in-the-fluid-model](urgency-in-the-fluid-model.md) | Search for the law's terms in a fluid model. | Replaced by urgency-in-packets |
+| [urgency-in-packets](urgency-in-packets.md) | Fit those terms to real queues. | Replaced by flatter-shares |
+| [flatter-shares](flatter-shares.md) | Flatten the weights to keep the 1.5x bound. | Replaced by small-law |
+| [joint-bursts](joint-bursts.md) | Use steeper weights for jobs whose workers all send. | Replaced by small-law |
+| [price-loop](price-loop.md) | Steady the loop from delay to rate for long round trips. | Replaced by small-law |
+| [path-length](path-length.md) | Count a path's routers by the TTL, and let a longer path bid more. | The idea stands, in small-law |
+| [unknown-nic-rate](unknown-nic-rate.md) | Cap an unknown NIC rate at a multiple of the best rate seen. | The idea stands, in small-law |
+| [shared-first-window](shared-first-window.md) | Divide the first window among an endpoint's busy flows. | The idea stands, in small-law |
+| [beside-cubic](beside-cubic.md) | Compete as soon as a flow starves, and test the queue afterwards. | Replaced by trust |
+| [trust](trust.md) | Test the queue before competing. | Replaced by guard |
+| [baseline](baseline.md) | Compare the later versions of that law against commit 36c8b79. | Historical |
+| [guard](guard.md) | Detect competing traffic by lifting the queue, falling silent, and seeing whether it drains. | Replaced by bound |
+| [price-law](price-law.md) | A patch for true rates, with what each change gains. | Replaced by merged-price-law |
+| [true-rate-baseline](true-rate-baseline.md) | Record the law on the scorecard and on generated clusters at true rates. | A record |
