@@ -12,7 +12,7 @@ inline Duration with_drift(Duration time) { return time + time / kClockDriftDivi
 inline Duration less_drift(Duration time) { return time - time / kClockDriftDivisor; }
 
 /// Decides which incarnation (one opening of a stream's end) of the peer may use the stream. Each end issues the
-/// other's epochs, so they survive a wiped disk. Both ends follow the same rules, which docs/protocol.md lists.
+/// other's epochs, so they survive a wiped disk. Both ends follow the same rules, in docs/internals/protocol.md.
 class Fence {
  public:
   enum class Verdict : uint8_t {

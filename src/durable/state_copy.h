@@ -1,4 +1,4 @@
-// The format of a state file's blocks. See "State files" in docs/protocol.md.
+// The format of a state file's blocks. See "State files" in docs/internals/protocol.md.
 #pragma once
 
 #include "durable/saved_state.h"

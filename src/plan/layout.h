@@ -1,4 +1,4 @@
-// Chooses each call's algorithm. docs/collectives.md describes them.
+// Chooses each call's algorithm. docs/internals/algorithms.md describes them.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
 // The frames of control packets. No frame is ever retransmitted: each is idempotent, and the initiator repeats its
-// request until it is answered. docs/protocol.md lists the reserved types.
+// request until it is answered. docs/internals/protocol.md lists the reserved types.
 #pragma once
 
 #include "control/job_progress.h"

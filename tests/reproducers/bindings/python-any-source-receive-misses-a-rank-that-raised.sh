@@ -1,5 +1,5 @@
 #!/bin/bash
-# docs/collectives.md#waiting-for-a-message: a receive from any source waits for a rank that has left. At the timeout,
+# docs/internals/groups.md: a receive from any source waits for a rank that has left. At the timeout,
 # the error of every rank should name that one. The control kills the rank instead.
 . "$(dirname "$0")/../lib/jobs.sh"
 "$TAKETURNS" keygen >key && chmod 600 key || exit 2

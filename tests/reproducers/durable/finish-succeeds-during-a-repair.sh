@@ -11,7 +11,7 @@ def receive():
     return worker, receiver
 
 def send_all(sender):
-    """The loop of docs/cpp.md#durable-streams."""
+    """The loop of docs/promises.md#durable-streams."""
     while True:
         if place := sender.seek_request():
             sender.seek(place=place)

@@ -1,4 +1,4 @@
-"""Streams that must not go on, and a slow one that must not fail: the tables of docs/promises.md."""
+"""Streams that must not go on, and a slow one that must not fail: the tables of docs/internals/streams.md."""
 
 import itertools
 import re

@@ -93,7 +93,7 @@ def harmed(data: bytes, harm: float, draw: random.Random) -> list[tuple[float, b
 
 
 def features(datagram: bytes) -> list[str]:
-    """From the first header, by docs/protocol.md: evidence that a check reached what it aims at."""
+    """From the first header, by docs/internals/protocol.md: evidence that a check reached what it aims at."""
     if len(datagram) < DATA_OVERHEAD or not datagram[0] & DATA:
         return []
     length, offset = struct.unpack_from("<II", datagram, 9)

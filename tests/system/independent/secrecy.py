@@ -1,4 +1,4 @@
-"""The claims of docs/security.md that a user can test, judged from a recording of one transfer's packets."""
+"""The claims of docs/internals/security.md that a user can test, from a recording of one transfer's packets."""
 
 import select
 import socket
