@@ -36,22 +36,16 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
       succession_(environment, membership_, options, charter,
                   {.own_progress = [this] { return progress(); },
                    .on_progress = std::bind_front(&Communicator::on_progress_elsewhere, this),
-                   .was_frozen = [this] { return was_frozen(); },
                    .on_end = std::bind_front(&Communicator::on_outcome, this)}),
-      timer_(environment.transport,
-             [this] {
-               check_held_calls();
-               continue_closing();
-             }),
-      time_frozen_(environment.transport.now() - environment.transport.awake()) {
-  if (charter != nullptr && charter->time_frozen) time_frozen_ = *charter->time_frozen;
-  if (charter != nullptr && !charter->time_frozen) first_call_since_freeze_ = 1;
+      timer_(environment.transport, [this] {
+        check_held_calls();
+        continue_closing();
+      }) {
   submit(Planner(rank_, options.members).join(membership_.seats()),
          {options.timeout, [](const std::optional<Error>&, int) {}});
 }
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
-  was_frozen();
   if (succession_.is_ready() && !stopped_) abort("it called a collective after asking for the next generation");
   order_.add(place, std::move(plan), std::move(completion));
   check_held_calls();
@@ -113,14 +107,6 @@ void Communicator::on_scheduler_change() {
   succession_.on_change();
   check_held_calls();
   continue_closing();
-}
-
-// A collective that is called after a freeze, and succeeds, shows that the others have not gone on meanwhile.
-bool Communicator::was_frozen() {
-  const Duration frozen = environment_.transport.now() - environment_.transport.awake();
-  if (frozen - std::exchange(time_frozen_, frozen) >= PeerMonitor::kSilentAfter)
-    first_call_since_freeze_ = scheduler_.submitted() + 1;
-  return scheduler_.succeeded() < first_call_since_freeze_;
 }
 
 std::optional<Progress> Communicator::progress() const {

@@ -63,7 +63,6 @@ class Communicator {
   void on_death(int rank, const Error& error);
   void on_grace_period();
   void on_scheduler_change();
-  bool was_frozen();
   std::optional<Progress> progress() const;
   void on_progress_elsewhere(const Progress& progress);
   void on_outcome(const Succession::Outcome& outcome);
@@ -86,11 +85,9 @@ class Communicator {
   std::optional<Time> held_since_;  // Since then, no collective has run although some are held.
   WaitReporter held_reporter_;
   std::optional<Error> stopped_;
-  uint64_t held_at_stop_ = 0;             // Scheduler::closing() then.
-  std::vector<uint64_t> ids_in_doubt_;    // Those of the last of these collectives, which had not succeeded.
-  Progress elsewhere_;                    // That of the ranks that have asked for a change.
-  Duration time_frozen_;                  // The endpoint's, when that was last looked at.
-  uint64_t first_call_since_freeze_ = 0;  // It counts from 1.
+  uint64_t held_at_stop_ = 0;           // Scheduler::closing() then.
+  std::vector<uint64_t> ids_in_doubt_;  // Those of the last of these collectives, which had not succeeded.
+  Progress elsewhere_;                  // That of the ranks that have asked for a change.
   bool has_joined_ = false;
   std::optional<Succession::Outcome> refusal_;  // It is kept for change(), if it comes before that.
   std::function<void(const Succession::Outcome&)> on_outcome_;

@@ -21,20 +21,20 @@ void Agreement::request(const Request& request) {
   assert(!is_ready_ && request.progress.passed <= request.progress.held);
   is_ready_ = true;
   blamed_ = request.blamed;
+  untried_ = request.untried;
   known_.ready.set(rank_);
   known_.excluded |= request.excluded;
   known_.progress.merge(request.progress);
   known_.wanted = std::min(known_.wanted, request.newcomers);
 }
 
-// Ranks that have all been absent cannot tell whether the dead went on without them, and finished the job.
-bool Agreement::is_quorum(const RankSet& ranks, const RankSet& left) const {
-  RankSet electorate = all_ & ~left;
-  if ((ranks & ~known_.absent).any()) electorate &= ~known_.dead;
-  assert((ranks & ~electorate).none());
+bool Agreement::is_majority(const RankSet& ranks, const RankSet& discounted) const {
+  const RankSet electorate = ranks | (all_ & ~discounted);
   const size_t twice = 2 * ranks.count();
   return twice > electorate.count() || (twice > 0 && twice == electorate.count() && ranks[lowest_of(electorate)]);
 }
+
+bool Agreement::awaits_clearance() const { return !known_.is_accepting() && has_all_votes() && !has_quorum(); }
 
 RankSet Agreement::awaited() const {
   const uint32_t leader = lowest_of(present());
@@ -47,20 +47,22 @@ void Agreement::advance() {
     if (!present()[rank_]) return end(Status::excluded);
     if (!is_ready_) return;
     // An excluded rank that still answers is about to leave.
-    if (!is_quorum(present(), known_.left | (known_.excluded & ~lost_ & ~known_.dead))) return end(Status::no_quorum);
+    if (!is_majority(present(), known_.left | known_.dead | (known_.excluded & ~lost_))) return end(Status::no_quorum);
     lowest_of(present()) == rank_ ? lead() : vote();
   }
   if (known_.is_decided) end(is_ready_ && known_.proposal.survivors[rank_] ? Status::decided : Status::excluded);
 }
 
 void Agreement::lead() {
-  const auto has_all_votes = [this] { return awaited().none() && is_quorum(present()); };
-  if (known_.ballot.round == 0 || known_.ballot.leader != rank_) {
+  if (!may_be_quorum(present())) return;
+  if (known_.ballot.round == 0 || known_.ballot.leader != rank_ || known_.voters != present()) {
     known_.ballot = {known_.ballot.round + 1, rank_};
+    known_.voters = present();
+    known_.cleared.reset();
     known_.votes.reset();
   }
   vote();
-  if (!known_.is_accepting() && has_all_votes()) {
+  if (!known_.is_accepting() && has_all_votes() && has_quorum()) {
     // An earlier proposal may have been chosen.
     const std::optional<Decision> proposal = known_.proposed.round > 0 ? known_.proposal : make_proposal();
     if (!proposal) return;
@@ -76,13 +78,21 @@ std::optional<Decision> Agreement::make_proposal() const {
   if (awaits_newcomers_ && known_.applicants.size() < known_.wanted) return std::nullopt;
   Decision proposal{present(), known_.applicants, known_.progress.in_effect()};
   proposal.newcomers.resize(std::min<size_t>(proposal.newcomers.size(), known_.wanted));
-  if (blamed_ && is_quorum(present().reset(*blamed_))) proposal.survivors.reset(*blamed_);
+  if (!blamed_ || !present()[*blamed_]) return proposal;
+  if (!untried_[*blamed_] && untried_.any()) {
+    proposal.survivors &= ~untried_;
+  } else if (may_be_quorum(present().reset(*blamed_))) {
+    proposal.survivors.reset(*blamed_);
+  }
   return proposal;
 }
 
 // The ballot is the highest that this rank has heard of, so no vote breaks a promise.
 void Agreement::vote() {
-  if (known_.ballot.round > 0) known_.votes.set(rank_);
+  if (!known_.voters[rank_]) return;
+  bypassed_ |= all_ & ~(known_.voters | known_.left | known_.dead);
+  known_.votes.set(rank_);
+  known_.cleared |= cleared_;
   has_accepted_ |= known_.is_accepting();
 }
 

@@ -7,9 +7,11 @@ namespace taketurns::collective {
 /// One rank's part in choosing a group's next generation, by single-decree Paxos. It has no clock and sends nothing:
 /// its owner passes knowledge() on to other ranks, by any routes.
 ///
-/// The lowest rank that is present leads. Each of its two phases needs the vote of every rank that is present, and
-/// those must be a quorum: more than half of the ranks that have not ended, or half with the lowest of them. A rank
-/// votes only once it is ready, so the first phase also gathers how far the survivors have come.
+/// The lowest rank that is present leads, and all that are present are its ballot's voters. They must be a quorum: more
+/// than half of the ranks that have neither left nor been cleared, or half with the lowest of them. A dead rank may
+/// have voted first, so it is cleared only by a voter that knows that it never voted without that one. Any two quorums
+/// then share a rank. A rank votes only once it is ready, so the first phase also gathers how far the survivors have
+/// come.
 class Agreement {
  public:
   /// All but the first are final.
@@ -21,6 +23,8 @@ class Agreement {
     uint32_t newcomers = 0;
     /// The group failed for this rank's silence. Although most ranks may hear it, this one would propose to drop it.
     std::optional<int> blamed;
+    /// The newcomers, if no collective has succeeded with them. They are dropped in place of a blamed member.
+    RankSet untried;
   };
 
   Agreement(int rank, int size);
@@ -30,29 +34,39 @@ class Agreement {
   void hear(const Knowledge& other) { known_.merge(other); }
   void exclude(const RankSet& ranks) { known_.excluded |= ranks; }
   void on_dead(int rank) { known_.dead.set(rank); }
-  /// The rank has closed the group, and had accepted no proposal.
+  /// This rank has itself seen the other end, and was not in its bypassed().
+  void on_cleared(int rank) { cleared_.set(rank); }
+  /// The rank has closed the group, and was not bound.
   void on_left(int rank) { known_.left.set(rank); }
   /// This may be wrong, and may be taken back.
   void set_lost(int rank, bool is_lost) { lost_[rank] = is_lost; }
-  /// This rank has been frozen or cut off since the group last showed itself whole.
-  void on_absence() { known_.absent.set(rank_); }
   void add_applicant(const Newcomer& applicant) { known_.add_applicant(applicant); }
   void stop_awaiting_newcomers() { awaits_newcomers_ = false; }
 
   void advance();
   void withdraw() { end(Status::withdrawn); }
+  void give_up_on_quorum() { end(Status::no_quorum); }
 
   Status status() const { return status_; }
   const Knowledge& knowledge() const { return known_; }
-  bool has_accepted() const { return has_accepted_; }
+  /// The ranks that might still have voted when this one voted without them. Before knowledge() or a decision is used,
+  /// it must be made impossible for any of them to clear this rank.
+  const RankSet& bypassed() const { return bypassed_; }
+  /// Whether others must learn this rank's knowledge before they count it as having left.
+  bool is_bound() const { return has_accepted_ || bypassed_.any() || known_.is_decided; }
+  /// Whether all have voted, and are a quorum only if more of the dead are cleared.
+  bool awaits_clearance() const;
   /// The ranks that have not ended, and are neither excluded nor lost.
   RankSet present() const { return all_ & ~(known_.left | known_.dead | known_.excluded | lost_); }
   /// Those whose next step this rank waits for.
   RankSet awaited() const;
-  bool is_quorum(const RankSet& ranks) const { return is_quorum(ranks, known_.left); }
+  /// Whether these would be a quorum if all the dead were cleared.
+  bool may_be_quorum(const RankSet& ranks) const { return is_majority(ranks, known_.left | known_.dead); }
 
  private:
-  bool is_quorum(const RankSet& ranks, const RankSet& left) const;
+  bool is_majority(const RankSet& ranks, const RankSet& discounted) const;
+  bool has_quorum() const { return is_majority(known_.voters, known_.left | known_.cleared); }
+  bool has_all_votes() const { return known_.voters == present() && known_.votes == known_.voters; }
   void lead();
   std::optional<Decision> make_proposal() const;
   void vote();
@@ -62,7 +76,10 @@ class Agreement {
   RankSet all_;
   Knowledge known_;
   RankSet lost_;
+  RankSet cleared_;
+  RankSet bypassed_;
   std::optional<int> blamed_;
+  RankSet untried_;
   bool is_ready_ = false;
   bool awaits_newcomers_ = true;
   bool has_accepted_ = false;

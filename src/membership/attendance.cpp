@@ -11,14 +11,12 @@ namespace taketurns::collective {
 namespace {
 
 constexpr size_t kMaxNamed = 8;
-/// Any set of the first 256 ranks has no more runs than this.
-constexpr size_t kMaxRuns = 128;
 
-std::string as_runs(std::vector<int> numbers) {
+std::string as_runs(std::vector<int> numbers, size_t max_runs) {
   std::ranges::sort(numbers);
   std::vector<std::string> runs;
   size_t next = 0;
-  while (next < numbers.size() && runs.size() < kMaxRuns) {
+  while (next < numbers.size() && runs.size() < max_runs) {
     const int first = numbers[next++];
     int last = first;
     while (next < numbers.size() && numbers[next] == int64_t{last} + 1) last = numbers[next++];
@@ -32,10 +30,10 @@ std::string as_runs(std::vector<int> numbers) {
 
 std::string Attendance::name(int rank) const { return fmt::format("rank {}", number_of(rank)); }
 
-std::string Attendance::names(std::span<const int> ranks) const {
+std::string Attendance::names(std::span<const int> ranks, size_t max_runs) const {
   std::vector<int> numbers;
   for (const int rank : ranks) numbers.push_back(number_of(rank));
-  if (numbers.size() > kMaxNamed) return "ranks " + as_runs(std::move(numbers));
+  if (numbers.size() > kMaxNamed) return "ranks " + as_runs(std::move(numbers), max_runs);
   return fmt::format("rank {}", fmt::join(numbers, ", rank "));
 }
 

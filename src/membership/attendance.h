@@ -15,8 +15,9 @@ class Attendance {
 
   /// Such as "rank 3".
   std::string name(int rank) const;
-  /// Such as "rank 3, rank 5", or "ranks 0-4, 6, 8-19" for a long list. It must not be empty.
-  std::string names(std::span<const int> ranks) const;
+  /// Such as "rank 3, rank 5", or "ranks 0-4, 6, 8-19" for a long list. It must not be empty. The default is enough
+  /// for any set of the first 256 ranks.
+  std::string names(std::span<const int> ranks, size_t max_runs = 128) const;
 
   bool is_present(int rank) const { return states_[rank] == State::present; }
   bool has_left(int rank) const { return states_[rank] == State::left; }

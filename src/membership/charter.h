@@ -30,9 +30,6 @@ struct Charter {
   // The rest does not travel.
   /// Members that gave the change up after they had been proposed, as far as this rank knows.
   std::vector<int> absentees;
-  /// For how long this endpoint had been frozen in all when it agreed. A newcomer has none, and nor has a rank that had
-  /// been absent, since the others may have gone on beyond this generation.
-  std::optional<Duration> time_frozen;
 
   Charter next(const Decision& decision) const;
   /// Replaces the rank, the list and the generation in the options of the last generation, or of a newcomer.

@@ -62,6 +62,24 @@ void Gossip::on_heard(int rank, const Knowledge& knowledge) {
   agreement_.hear(knowledge);
 }
 
+// The others warn only the witness that the charter names.
+void Gossip::clear_the_dead() {
+  const Witness* const witness = environment_.monitor.witness();
+  if (witness == nullptr || witness->card().id != charter_.members[roster_.rank].card.witness.id) return;
+  for (const int rank : ranks_in(agreement_.knowledge().dead)) {
+    if (witness->has_ended_without_warning(charter_.members[rank].card.witness, charter_.id))
+      agreement_.on_cleared(rank);
+  }
+}
+
+void Gossip::warn_bypassed() {
+  Witness* const witness = environment_.monitor.witness();
+  if (witness == nullptr) return;
+  for (const int rank : ranks_in(agreement_.bypassed() & ~warned_))
+    witness->warn(charter_.members[rank].card.witness, charter_.id);
+  warned_ = agreement_.bypassed();
+}
+
 void Gossip::bridge_gap(int direction) {
   int tries = 1;
   for (int distance = 1; distance < roster_.size() && tries > 0; ++distance) {

@@ -20,6 +20,10 @@ class Gossip {
          Agreement& agreement, std::function<void()> on_change);
 
   void on_heard(int rank, const Knowledge& knowledge);
+  /// Tells the agreement which dead ranks' connections have ended without a warning.
+  void clear_the_dead();
+  /// Puts a warning ahead of the end of this process's connections with the ranks that it has voted without.
+  void warn_bypassed();
   void spread();
   /// Sends this rank's last knowledge, and leaves it with the endpoint for any rank that asks later.
   void finish();
@@ -54,6 +58,7 @@ class Gossip {
   Subscription subscription_;
   DeadlineTimer timer_;
   std::map<int, Contact> contacts_;
+  RankSet warned_;
   Knowledge latest_;
   Blob encoded_;  // It is made when `latest_` is first sent.
   uint64_t version_ = 0;

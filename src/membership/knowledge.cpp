@@ -32,8 +32,8 @@ void code(auto& codec, auto& self) {
   codec.require(self.size <= kMaxRanksToChange && self.wanted <= kMaxNewcomers && self.proposed <= self.ballot &&
                 std::max(self.ballot.leader, self.proposed.leader) < self.size &&
                 (!self.is_decided || self.is_accepting()));
-  for (auto* set :
-       {&self.ready, &self.excluded, &self.left, &self.dead, &self.absent, &self.proposal.survivors, &self.votes}) {
+  for (auto* set : {&self.ready, &self.excluded, &self.left, &self.dead, &self.voters, &self.cleared,
+                    &self.proposal.survivors, &self.votes}) {
     code_set(codec, *set, self.size);
   }
   for (auto* list : {&self.applicants, &self.proposal.newcomers}) code_list(codec, *list, kMaxNewcomers);
@@ -73,7 +73,6 @@ void Knowledge::merge(const Knowledge& other) {
   excluded |= other.excluded;
   left |= other.left;
   dead |= other.dead;
-  absent |= other.absent;
   progress.merge(other.progress);
   wanted = std::min(wanted, other.wanted);
   for (const Newcomer& applicant : other.applicants) add_applicant(applicant);
@@ -82,8 +81,11 @@ void Knowledge::merge(const Knowledge& other) {
   const std::pair stage(ballot, is_accepting());
   const std::pair other_stage(other.ballot, other.is_accepting());
   if (other_stage == stage) votes |= other.votes;
+  if (other.ballot == ballot) cleared |= other.cleared;
+  if (other.ballot > ballot) cleared = other.cleared;
   if (other_stage > stage || other.is_decided) {
     ballot = other.ballot;
+    voters = other.voters;
     votes = other.votes;
   }
   if (other.proposed > proposed || other.is_decided) {
@@ -95,7 +97,7 @@ void Knowledge::merge(const Knowledge& other) {
 
 Blob encode(const Knowledge& knowledge) {
   const size_t newcomers = knowledge.applicants.size() + knowledge.proposal.newcomers.size();
-  Blob bytes(128 + 7 * size_t{knowledge.size} + 2 * sizeof(Newcomer) * newcomers);
+  Blob bytes(128 + 8 * size_t{knowledge.size} + 2 * sizeof(Newcomer) * newcomers);
   Encoder output(bytes);
   code(output, knowledge);
   assert(output.ok());

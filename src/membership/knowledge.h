@@ -68,12 +68,13 @@ struct Knowledge {
   RankSet excluded;  // Some rank wants these left out.
   RankSet left;      // These have said that they vote no more.
   RankSet dead;      // These processes are proved to have ended.
-  RankSet absent;    // These have been frozen or cut off, so the others may have gone on without them.
   Progress progress;
   uint32_t wanted = kMaxNewcomers;   // The fewest newcomers that a ready rank asks for.
   std::vector<Newcomer> applicants;  // In the order of their ids.
 
   Ballot ballot;    // The highest that has begun.
+  RankSet voters;   // Each of its phases needs all of these, and no other rank takes part.
+  RankSet cleared;  // One of the voters has seen each of these end, and knows that it never voted without that one.
   Ballot proposed;  // The highest that has a proposal. Its round is zero if none has.
   Decision proposal;
   RankSet votes;  // For `ballot`: its promises until it has a proposal, and then those who have accepted that.

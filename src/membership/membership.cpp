@@ -116,10 +116,8 @@ bool Membership::may_join() {
   for (int rank = 0; !has_seats_ && rank < roster_.size(); ++rank) {
     if (rank == roster_.rank || !is_present(rank)) continue;
     subscription_.add(rank, gathered_seat(rank).card);
-    // On this host, a free port shows a death. Only the lower rank of a pair dials, so that they share one connection.
-    const bool is_local =
-        roster_.members[rank].host == roster_.members[roster_.rank].host && !directory_.is_named(rank);
-    if (roster_.size() <= kMaxRanksToWitnessAll && !is_local) subscription_.witness(rank, rank > roster_.rank);
+    // Only the lower rank of a pair dials, so that they share one connection.
+    if (roster_.size() <= kMaxRanksToWitnessAll) subscription_.witness(rank, rank > roster_.rank);
   }
   has_seats_ = true;
   return !subscription_.is_connecting();
@@ -204,7 +202,6 @@ void Membership::on_peer_change(int rank, PeerState state) {
   if (state == PeerState::ended || state == PeerState::replaced)
     return record_death(rank, state == PeerState::replaced || claims_.contains(rank) ? restart_of(rank) : end_of(rank));
   if (state == PeerState::lost) {
-    was_cut_off_ |= roster_.size() == 2 || neighbours_.are_all_silent();
     record_loss(silence_of(rank));
     if (has_charter_ && !has_joined()) time_out(silence_of(rank));
   }

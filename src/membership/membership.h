@@ -39,8 +39,6 @@ class Membership : public Attendance {
   const std::optional<Error>& failure() const { return failure_; }
   /// The rank that the failure is first of all blamed on.
   std::optional<int> blamed() const { return blamed_; }
-  /// Whether this rank has heard none of its neighbours for the silence.
-  bool was_cut_off() const { return was_cut_off_; }
   /// The ranks that have left after joining.
   const std::vector<int>& said_goodbye() const { return said_goodbye_; }
   /// Adds the failed ranks to an error, and the first loss in the whole job unless it is about that already.
@@ -129,7 +127,6 @@ class Membership : public Attendance {
   std::optional<std::pair<Time, Error>> pending_failure_;
   std::optional<Error> failure_;
   std::optional<int> blamed_;
-  bool was_cut_off_ = false;
   std::vector<int> said_goodbye_;
 };
 

@@ -10,7 +10,15 @@
 
 namespace taketurns::collective {
 
+namespace {
+
 using Status = Agreement::Status;
+
+/// The end of a dead rank's connection may come after the news of its death, but is sent twice more within this time.
+constexpr Duration kTimeToClear = std::chrono::milliseconds(2500);
+constexpr size_t kMaxRunsOfRivals = 8;
+
+}  // namespace
 
 Succession::Ballots::Ballots(Succession& owner, const Roster& roster)
     : agreement(roster.rank, roster.size()),
@@ -96,6 +104,8 @@ void Succession::review() {
   tell_agreement();
   const std::optional<Error> overdue = is_ready_ ? check_deadlines() : std::nullopt;
   agreement.advance();
+  gossip.warn_bypassed();
+  limit_wait_for_clearance();
   if (agreement.status() == Status::decided) return end(next());
   if (agreement.status() != Status::open) return end(refusal());
   overdue ? withdraw(*overdue) : gossip.spread();
@@ -105,18 +115,29 @@ void Succession::tell_agreement() {
   Agreement& agreement = ballots_->agreement;
   for (const int rank : charter_.absentees) agreement.on_left(rank);
   for (const int rank : membership_.said_goodbye()) agreement.on_left(rank);
-  if (callbacks_.was_frozen() || membership_.was_cut_off()) agreement.on_absence();
+  ballots_->gossip.clear_the_dead();
   if (!request_) return;
   if (const std::optional<Progress> progress = is_ready_ ? std::nullopt : callbacks_.own_progress()) {
     is_ready_ = true;
     ready_since_ = roster_.transport.awake();
     RankSet excluded;
     for (const int rank : request_->excluded) excluded.set(rank);
+    RankSet untried;
+    for (int rank = 0; rank < roster_.size() && progress->passed <= 1 && charter_.members[0].previous; ++rank)
+      untried[rank] = !charter_.members[rank].previous;
     agreement.request({*progress, excluded, static_cast<uint32_t>(request_->newcomers),
-                       excluded.none() ? membership_.blamed() : std::nullopt});
+                       excluded.none() ? membership_.blamed() : std::nullopt, untried});
   }
   if (request_->newcomers == 0) return;
   for (const Newcomer& applicant : applicants()) agreement.add_applicant(applicant);
+}
+
+void Succession::limit_wait_for_clearance() {
+  Agreement& agreement = ballots_->agreement;
+  if (!agreement.awaits_clearance()) return;
+  const Time now = roster_.transport.awake();
+  if (!clearance_due_) clearance_due_ = now + kTimeToClear;
+  now < *clearance_due_ ? timer_.fire_by(*clearance_due_) : agreement.give_up_on_quorum();
 }
 
 bool Succession::has_passed(Duration since_ready) {
@@ -132,7 +153,7 @@ std::optional<Error> Succession::check_deadlines() {
   if (has_passed(std::min(request_->patience, timeout))) agreement.stop_awaiting_newcomers();
   if (!has_passed(timeout)) return std::nullopt;
   const RankSet late = agreement.present() & ~agreement.knowledge().ready;
-  if (late.any() && !agreement.is_quorum(agreement.present() & ~late)) {
+  if (late.any() && !agreement.may_be_quorum(agreement.present() & ~late)) {
     return Error(ErrorCode::deadline,
                  fmt::format("the change of the group timed out on {} after {}: {} did not ask for it",
                              membership_.name(roster_.rank), to_string(timeout), membership_.names(ranks_in(late))));
@@ -153,8 +174,6 @@ Succession::Next Succession::next() const {
   Next next{charter_.next(decision)};
   for (const int gone : ranks_in(decision.survivors & ballots_->agreement.knowledge().left))
     next.charter.absentees.push_back(new_rank(gone));
-  if (!ballots_->agreement.knowledge().absent[roster_.rank])
-    next.charter.time_frozen = roster_.transport.now() - roster_.transport.awake();
   next.options = next.charter.options_for(rank, options_);
   next.options.timeout = membership_.timeout();
   for (int index = 0; index < std::ssize(decision.newcomers); ++index) {
@@ -178,18 +197,18 @@ Error Succession::refusal() const {
   }
   const RankSet reached = agreement.present().set(roster_.rank);
   const RankSet missing = first_ranks(roster_.size()) & ~reached & ~known.left;
-  const bool was_absent = (reached & ~known.absent).none();
-  return {
-      ErrorCode::no_quorum,
-      fmt::format("{} {}reaches only {} of the group's {} ranks, which is no quorum: {} may have gone on without it",
-                  own, was_absent ? "was frozen or cut off, and " : "", reached.count(), roster_.size(),
-                  membership_.names(ranks_in(was_absent ? missing : missing & ~known.dead))),
-      ranks_in(missing)};
+  const bool doubts_the_dead = agreement.may_be_quorum(reached);
+  const RankSet rivals = missing & ~(doubts_the_dead ? known.cleared : known.dead);
+  std::string text =
+      fmt::format("{} reaches {} {} of the group's {} ranks, which is no quorum: {} may have gone on without it", own,
+                  reached.count() == 1 ? "only" : "at most", reached.count(), roster_.size(),
+                  membership_.names(ranks_in(rivals), kMaxRunsOfRivals));
+  if (doubts_the_dead)
+    text += " while it was frozen or cut off. No TCP connection shows that the dead did not vote first";
+  return {ErrorCode::no_quorum, text, ranks_in(missing)};
 }
 
-bool Succession::is_bound() const {
-  return ballots_ && (ballots_->agreement.has_accepted() || ballots_->agreement.knowledge().is_decided);
-}
+bool Succession::is_bound() const { return ballots_ && ballots_->agreement.is_bound(); }
 
 // The goodbye of a rank that has not joined does not count, so it says the same in the agreement's own terms.
 void Succession::withdraw(const Error& error) {

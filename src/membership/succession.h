@@ -24,7 +24,6 @@ class Succession {
     std::function<std::optional<Progress>()> own_progress;
     /// How far those have come that have asked for the change.
     std::function<void(const Progress&)> on_progress;
-    std::function<bool()> was_frozen;
     /// It is called once at most.
     std::function<void(const Outcome&)> on_end;
   };
@@ -63,6 +62,7 @@ class Succession {
   void tell_agreement();
   /// Returns the error to give up with, if it is time for that.
   std::optional<Error> check_deadlines();
+  void limit_wait_for_clearance();
   bool has_passed(Duration since_ready);
   Next next() const;
   Error refusal() const;
@@ -78,6 +78,7 @@ class Succession {
   std::unique_ptr<Ballots> ballots_;
   std::optional<ChangeOptions> request_;
   Time ready_since_{};
+  std::optional<Time> clearance_due_;
   bool has_entered_ = false;
   bool is_ready_ = false;
   bool has_ended_ = false;

@@ -46,6 +46,8 @@ constexpr int kMaxSourcePortTries = 16;
 constexpr size_t kMaxUngreeted = 64;
 /// With more peers than this, those with no connection are forgotten.
 constexpr size_t kMaxPeers = 65'536;
+/// A connection that brings more warnings than this proves nothing.
+constexpr size_t kMaxWarnings = 4096;
 /// The words of a line that has closed are kept for at least this long.
 constexpr Duration kWordLife = 15min;
 
@@ -76,6 +78,17 @@ void keep_alive(const Descriptor& socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kSecondsBetweenProbes);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+// The peer does not take a reset for the end of this process.
+bool reset_on_close(const Descriptor& socket, bool resets = true) {
+  const linger at_once{.l_onoff = resets ? 1 : 0, .l_linger = 0};
+  return ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once) == 0;
+}
+
+bool holds(ByteSpan warnings, uint64_t topic) {
+  const ByteSpan wanted = std::as_bytes(std::span(&topic, 1));
+  return std::search(warnings.begin(), warnings.end(), wanted.begin(), wanted.end()) != warnings.end();
 }
 
 bool bind_to(const Descriptor& socket, Address address, int port) {
@@ -159,12 +172,28 @@ class TcpWitness : public Witness {
         close_line(connection);
         continue;
       }
-      const linger at_once{.l_onoff = 1, .l_linger = 0};
-      if (::setsockopt(connection.socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once) != 0) continue;
+      if (!reset_on_close(connection.socket)) continue;
       connection.stage = Stage::closed;
       peers_.erase(connection.peer.id);
     }
     wake();
+  }
+
+  void warn(const Card& card, uint64_t topic) override {
+    if (card.id == 0) return;
+    const std::lock_guard lock(mutex_);
+    if (!warnings_[card.id].insert(topic).second) return;
+    for (Connection& connection : connections_) {
+      if (connection.peer.id != card.id || connection.need == Need::words) continue;
+      if (connection.stage == Stage::established && write(connection, topic)) continue;
+      reset_on_close(connection.socket);
+    }
+  }
+
+  bool has_ended_without_warning(const Card& card, uint64_t topic) const override {
+    const std::lock_guard lock(mutex_);
+    const auto peer = peers_.find(card.id);
+    return peer != peers_.end() && peer->second.has_ended && !holds(peer->second.warnings, topic);
   }
 
   void open_line(const Card& card, const Address& host, const std::optional<Key>& key) override {
@@ -250,7 +279,8 @@ class TcpWitness : public Witness {
   struct Peer {
     int connections = 0;  // Those that are established.
     bool has_ended = false;
-    bool has_rails = false;  // Some of its connections may outlast it, because their NIC is dead.
+    std::vector<std::byte> warnings;  // Those of the connection that has ended last.
+    bool has_rails = false;           // Some of its connections may outlast it, because their NIC is dead.
     bool is_dialled = false;
     std::optional<Time> connecting_until;
     Time next_dial{};
@@ -278,6 +308,7 @@ class TcpWitness : public Witness {
     Need need = Need::vital;
     std::optional<WordReader> reader;  // A line from the peer has one.
     NamedRail rail{};
+    std::vector<std::byte> warnings;  // All that it has brought since it was established.
   };
   using Stage = Connection::Stage;
 
@@ -421,7 +452,41 @@ class TcpWitness : public Witness {
     return ::recv(connection.socket.get(), &value, sizeof value, flags) == sizeof value;
   }
 
+  // The peer counts a connection as established before this end does, and must not see it end until it has the
+  // warnings.
+  void hide_end_if_warned(const Connection& connection) const {
+    if (connection.need != Need::words && warnings_.contains(connection.peer.id)) reset_on_close(connection.socket);
+  }
+
+  void repeat_warnings(const Connection& connection) const {
+    const auto topics = warnings_.find(connection.peer.id);
+    const auto repeat = [&](uint64_t topic) { return write(connection, topic); };
+    if (topics != warnings_.end() && std::ranges::all_of(topics->second, repeat))
+      reset_on_close(connection.socket, false);
+  }
+
+  // A reset or a timeout may be a firewall's answer to a probe, but the kernel closes in order.
+  void read_warnings_or_end(Connection& connection, Peer& peer) {
+    std::array<std::byte, 256> bytes;
+    connection.warnings.reserve(connection.warnings.size() + bytes.size());  // None may be lost once it is read.
+    const ssize_t size = ::recv(connection.socket.get(), bytes.data(), bytes.size(), 0);
+    if (size > 0 && connection.warnings.size() < kMaxWarnings * sizeof(uint64_t)) {
+      connection.warnings.insert(connection.warnings.end(), bytes.begin(), bytes.begin() + size);
+      return;
+    }
+    if (size == 0) {
+      peer.has_ended = true;
+      peer.warnings = std::move(connection.warnings);
+    } else {
+      reset_on_close(connection.socket);
+    }
+    --peer.connections;
+    connection.stage = Stage::closed;
+    has_changed_ = true;
+  }
+
   void advance(Connection& connection) {
+    if (connection.stage == Stage::dialling) hide_end_if_warned(connection);
     if (connection.stage == Stage::dialling &&
         write(connection, Greeting{connection.peer.id, card_.id, connection.need})) {
       connection.stage = Stage::awaits_proof;
@@ -440,22 +505,17 @@ class TcpWitness : public Witness {
       if (greeting.need == Need::words) return accept_line(connection);
       if (greeting.need == Need::rail) accept_rail(connection);
       Peer& peer = peers_[greeting.from];
+      hide_end_if_warned(connection);
       if (write(connection, card_.proof)) establish(connection, peer);
       return;
     }
     if (connection.need == Need::words) return advance_line(connection);
     Peer& peer = peers_[connection.peer.id];
+    if (connection.stage == Stage::established) return read_warnings_or_end(connection, peer);
     has_changed_ = true;
-    if (connection.stage == Stage::established) {
-      // A reset or a timeout may be a firewall's answer to a probe, but the kernel closes in order.
-      char byte = 0;
-      --peer.connections;
-      peer.has_ended |= ::recv(connection.socket.get(), &byte, 1, 0) == 0;
-    } else {
-      peer.is_dialled &= connection.need == Need::rail;
-      if (!peer.is_dialled) peer.connecting_until.reset();
-      if (reads_proof(connection)) return establish(connection, peer);
-    }
+    peer.is_dialled &= connection.need == Need::rail;
+    if (!peer.is_dialled) peer.connecting_until.reset();
+    if (reads_proof(connection)) return establish(connection, peer);
     connection.stage = Stage::closed;
   }
 
@@ -521,6 +581,7 @@ class TcpWitness : public Witness {
   void establish(Connection& connection, Peer& peer) {
     connection.stage = Stage::established;
     keep_alive(connection.socket);
+    repeat_warnings(connection);
     ++peer.connections;
     peer.has_rails |= connection.need == Need::rail;
     peer.has_ended = false;
@@ -536,9 +597,10 @@ class TcpWitness : public Witness {
   Card card_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> are_lines_patient_ = false;
-  mutable std::mutex mutex_;  // It guards the next eight.
+  mutable std::mutex mutex_;  // It guards the next nine.
   std::list<Connection> connections_;
   std::map<uint64_t, Peer> peers_;
+  std::map<uint64_t, std::set<uint64_t>> warnings_;  // The topics on which each peer has been warned.
   std::map<uint64_t, Lines> lines_;
   uint64_t words_sealed_ = 0;
   Time accept_from_{};

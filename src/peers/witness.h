@@ -55,6 +55,12 @@ class Witness {
   /// peers do not take that for an end.
   virtual void make_room(const std::function<std::set<uint64_t>()>& /*needed*/) {}
 
+  /// Writes a warning on each connection with the peer, and on all later ones, so that the peer cannot see one of them
+  /// end without it.
+  virtual void warn(const Card& peer, uint64_t topic) = 0;
+  /// Whether a connection has ended that proves that the peer never warned this process on the topic.
+  virtual bool has_ended_without_warning(const Card& peer, uint64_t topic) const = 0;
+
   /// Dials a line to the peer, unless there is one, one was tried lately, or descriptors are scarce. `key` is the
   /// peer's, if that is not this witness's own.
   virtual void open_line(const Card& peer, const Address& host, const std::optional<Key>& key) = 0;

@@ -58,16 +58,10 @@ class Plausible {
   uint32_t number(uint32_t most = kRanks + 1) { return input_.ConsumeIntegralInRange(0U, most); }
 
   Knowledge knowledge() {
-    Knowledge made{kRanks,
-                   set(),
-                   set() & set(),
-                   set() & set(),
-                   set() & set(),
-                   set(),
-                   {number(), number(), number(1) == 1},
-                   number(),
-                   newcomers(),
-                   {number(), number(kRanks - 1)}};
+    Knowledge made{kRanks,        set(),         set() & set(),
+                   set() & set(), set() & set(), {number(), number(), number(1) == 1},
+                   number(),      newcomers(),   {number(), number(kRanks - 1)},
+                   set(),         set() & set()};
     if (number(1) == 1) made.proposed = made.ballot;
     made.proposal = {set(), newcomers(), number()};
     made.votes = set();

@@ -11,7 +11,14 @@ namespace {
 using Status = Agreement::Status;
 
 /// Each breaks one thing that safety rests on, to show that the search would notice.
-enum class Planted : uint8_t { nothing, garbles_proposals, takes_silence_for_death, forgets_progress, forges_votes };
+enum class Planted : uint8_t {
+  nothing,
+  garbles_proposals,
+  takes_silence_for_death,
+  forgets_progress,
+  forges_votes,
+  clears_all_the_dead
+};
 
 class Trial {
  public:
@@ -77,24 +84,30 @@ class Trial {
     if (!sent_.empty()) deliver(random_.chance(0.7) ? sent_.back() : sent_[random_.below(sent_.size())], pick(size_));
   }
 
-  // Where the living can be given up, a death counts only with the dead rank's last vote; see docs/shrinking.md.
+  // The news of a death says nothing of the dead rank's votes. Only its connection, if there is one, may clear it.
   void show_death(int dead, int to) {
-    if (has_false_silences_) deliver(encode(ranks_[dead].knowledge()), to);
-    if (!killed_[to] && ranks_[to].status() == Status::open) ranks_[to].on_dead(dead);
+    if (killed_[to] || ranks_[to].status() != Status::open) return;
+    ranks_[to].on_dead(dead);
+    const bool is_connected = !has_false_silences_ || random_.chance(0.8);
+    if (planted_ == Planted::clears_all_the_dead || (is_connected && !ranks_[dead].bypassed()[to]))
+      ranks_[to].on_cleared(dead);
     advance(to);
   }
 
   void strike() {
     const int rank = pick(size_);
     const int other = pick(size_);
-    if (random_.chance(has_false_silences_ ? 0.03 : 0.2)) killed_.set(rank);
+    if (random_.chance(has_false_silences_ ? deadliness_ : 0.2)) killed_.set(rank);
     if (killed_[rank] || rank == other) return;
     if (random_.chance(0.02)) ranks_[rank].withdraw();
     if (killed_[other]) show_death(other, rank);
     if (!has_false_silences_) return;
     const bool is_lost = random_.chance(0.6);
     ranks_[rank].set_lost(other, is_lost);
-    if (is_lost && planted_ == Planted::takes_silence_for_death) ranks_[rank].on_dead(other);
+    if (is_lost && planted_ == Planted::takes_silence_for_death) {
+      ranks_[rank].on_dead(other);
+      ranks_[rank].on_cleared(other);
+    }
     advance(rank);
   }
 
@@ -105,6 +118,13 @@ class Trial {
       ranks_[rank].stop_awaiting_newcomers();
       ask(rank);
     }
+    exchange_all();
+    for (const int rank : ranks_in(first_ranks(size_) & ~killed_)) {
+      if (ranks_[rank].awaits_clearance()) ranks_[rank].give_up_on_quorum();
+    }
+  }
+
+  void exchange_all() {
     for (int round = 0; round < 8; ++round) {
       for (const int from : ranks_in(first_ranks(size_) & ~killed_)) {
         const Blob message = encode(ranks_[from].knowledge());
@@ -119,7 +139,7 @@ class Trial {
       const Status status = ranks_[rank].status();
       if (!killed_[rank] && status == Status::open) return "it never ends";
       if (!has_false_silences_ && status == Status::no_quorum) return "a quorum was refused";
-      if (!known.is_decided || (killed_[rank] && !has_false_silences_)) continue;
+      if (!known.is_decided) continue;
       if (decision_.value_or(known.proposal) != known.proposal) return "two decisions";
       decision_ = known.proposal;
       if ((status == Status::decided) != known.proposal.survivors[rank]) return "a wrong status";
@@ -136,6 +156,7 @@ class Trial {
   int size_;
   bool has_false_silences_;
   bool hides_decisions_ = random_.chance(0.5);
+  double deadliness_ = random_.chance(0.5) ? 0.03 : 0.2;
   std::vector<Agreement> ranks_;
   std::vector<uint64_t> held_;
   RankSet asked_;
@@ -161,6 +182,7 @@ TEST(AgreementSearch, FindsPlantedFaults) {
   for (const auto& [planted, symptom] : {std::pair(Planted::garbles_proposals, "two decisions"),
                                          {Planted::takes_silence_for_death, "two decisions"},
                                          {Planted::forges_votes, "two decisions"},
+                                         {Planted::clears_all_the_dead, "two decisions"},
                                          {Planted::forgets_progress, "a survivor lacks a result"}}) {
     uint64_t seed = 0;
     while (seed < kSeeds && Trial(seed, planted).run() != symptom) ++seed;
@@ -176,9 +198,9 @@ TEST(Agreement, AQuorumIsMoreThanHalfOfTheLivingOrHalfWithTheLowest) {
     for (const int rank : ranks_in(dead)) agreement.on_dead(rank);
     for (unsigned side = living; side > 0; side = (side - 1) & living) {
       const int lead = std::popcount(side) - std::popcount(living & ~side);
-      EXPECT_EQ(agreement.is_quorum(side),
+      EXPECT_EQ(agreement.may_be_quorum(side),
                 lead > 0 || (lead == 0 && std::countr_zero(side) == std::countr_zero(living)));
-      EXPECT_NE(agreement.is_quorum(side), agreement.is_quorum(living & ~side));
+      EXPECT_NE(agreement.may_be_quorum(side), agreement.may_be_quorum(living & ~side));
     }
   }
 }
@@ -195,11 +217,12 @@ TEST(Knowledge, TheLargestFitsInOneMessage) {
                           every_other,
                           every_other,
                           every_other,
-                          every_other,
                           {},
                           kMaxNewcomers,
                           newcomers,
                           {kMaxCount - 1},
+                          every_other,
+                          every_other,
                           {kMaxCount - 1},
                           {every_other, newcomers, kMaxCount},
                           every_other};

@@ -99,11 +99,13 @@ TEST(Shrink, ASecondDeathAtAnyMomentOfTheChangeIsHandled) {
 }
 
 TEST(Shrink, OneSurvivorIsEnoughIfTheOthersAreProvedDead) {
-  ElasticJob job(8);
-  job.pass(1s);
-  for (const int host : all_but(8, {5})) job.kill(host);
-  job.pass(2s);
-  expect_one_group(job, {5});
+  for (const int size : {8, 64}) {
+    ElasticJob job(size);
+    job.pass(1s);
+    for (const int host : all_but(size, {5})) job.kill(host);
+    job.pass(2s);
+    expect_one_group(job, {5});
+  }
 }
 
 TEST(Shrink, WithoutTcpADeathCountsAsASilence) {
@@ -188,6 +190,54 @@ TEST(Shrink, OnlyASideWithAQuorumGoesOn) {
     absent.insert(losers.begin(), losers.end());
     expect_one_group(job, all_but(size, absent));
     for (const int host : losers) expect_error(job, host, ErrorCode::no_quorum, "may have gone on without it");
+  }
+}
+
+TEST(Shrink, ASideThatSeesOnlyTheDeathsOfTheOtherDoesNotGoOnBesideIt) {
+  for (const std::set<int>& killed : {std::set{0, 1}, {1, 2}, {0, 1, 2}}) {
+    ElasticJob job(5);
+    job.delay = [](int host) { return host >= 3 ? 8s : 0s; };
+    job.pass(1s);
+    job.separate({3, 4});
+    job.pass(5s);
+    expect_one_group(job, {0, 1, 2});
+    for (const int host : killed) job.kill(host);
+    job.show_deaths_across_cuts();
+    job.pass(15s);
+    expect_one_group(job, all_but(3, killed));
+    for (const int host : {3, 4}) expect_error(job, host, ErrorCode::no_quorum, "may have gone on without it");
+  }
+}
+
+TEST(Shrink, NorDoesItIfOnlyANewcomerIsLeftOfTheOther) {
+  ElasticJob job(6);
+  job.pass(1s);
+  job.kill(5);
+  job.pass(2s);
+  job.delay = [](int host) { return host == 3 || host == 4 ? 8s : 0s; };
+  job.separate({3, 4});
+  job.pass(4s);
+  job.join(5, 0);
+  job.pass(2s);
+  expect_one_group(job, {0, 1, 2, 5});
+  for (const int host : {0, 1, 2}) job.kill(host);
+  job.show_deaths_across_cuts();
+  job.pass(15s);
+  expect_one_group(job, {5});
+  for (const int host : {3, 4}) expect_error(job, host, ErrorCode::no_quorum, "may have gone on without it");
+}
+
+TEST(Shrink, ARankThatWasAwayGoesOnIfTheOthersDiedWithoutVoting) {
+  for (const bool is_frozen : {true, false}) {
+    ElasticJob job(3);
+    job.delay = [](int) { return 8s; };
+    job.pass(1s);
+    is_frozen ? job.hosts[2].pause() : job.separate({2});
+    job.pass(5s);
+    for (const int host : {0, 1}) job.kill(host);
+    is_frozen ? job.hosts[2].resume() : job.separate({});
+    job.pass(12s);
+    expect_one_group(job, {2});
   }
 }
 
@@ -346,6 +396,25 @@ TEST(Grow, ANewcomerThatDiesAsItIsTakenInIsLeftOutAgain) {
   job.pass(8s);
   expect_one_group(job, {0, 1, 2});
   EXPECT_EQ(job.career(0).stays.back().generation, 3);
+}
+
+TEST(Grow, ANewcomerThatCannotReachAMemberDoesNotTakeItsPlace) {
+  for (const int size : {3, 5}) {
+    for (uint64_t seed = 1; seed <= 12; ++seed) {
+      SCOPED_TRACE(seed);
+      const int newcomer = size - 1;
+      const auto member = static_cast<int>(seed % newcomer);
+      ElasticJob job(size, seed);
+      job.pass(1s);
+      job.kill(newcomer);
+      job.pass(2s);
+      job.cut(member, newcomer);
+      job.join(newcomer, (member + 1) % newcomer);
+      job.pass(15s);
+      expect_one_group(job, all_but(size, {newcomer}));
+      EXPECT_TRUE(job.career(newcomer).error);
+    }
+  }
 }
 
 TEST(Grow, ANewcomerThatNobodyAnswersSaysSo) {

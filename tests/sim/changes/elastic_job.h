@@ -98,6 +98,12 @@ class ElasticJob : public SimulatedJob {
     wake_witnesses();
   }
 
+  /// Mends the present cuts only for hosts whose processes have ended, now or later.
+  void show_deaths_across_cuts() {
+    is_cut = [this, was_cut = is_cut](int from, int to) { return hosts[from].is_alive() && was_cut(from, to); };
+    wake_witnesses();
+  }
+
   const Career& career(int host) const { return *latest_[host]; }
   /// The hosts that have finished a sum within the last second.
   std::vector<int> working() const {

@@ -124,6 +124,50 @@ TEST_P(ChangeSearch, SurvivorsAgreeAndGoOnAndTheOthersAreTold) {
   EXPECT_GT(changed, kSeedsPerShard / 3);
 }
 
+// One side asks late, and by then may have seen the deaths of ranks that voted, at any step of their change.
+TEST_P(ChangeSearch, DeathsThatShowAcrossALastingPartitionLetNoSecondSideGoOn) {
+  const uint64_t first = kSeedsPerShard * (uint64_t{kShards} * GTEST_FLAG_GET(random_seed) + GetParam());
+  uint64_t went_on = 0;
+  for (uint64_t seed = first; seed < first + kSeedsPerShard; ++seed) {
+    Random random(seed);
+    const auto pick = [&](int bound) { return static_cast<int>(random.below(bound)); };
+    const int size = 2 + pick(8);
+    std::set<int> late;
+    for (int more = 1 + pick(size - 1); more > 0; --more) late.insert(pick(size));
+    int64_t fuse = -1;
+    ElasticJob job(size, seed);
+    const auto strike = [&] {
+      const int host = pick(size);
+      fuse = pick(10 * size);
+      if (!job.hosts[host].is_alive() || job.hosts[host].is_paused()) return void(fuse = -1);
+      if (random.chance(late.contains(host) ? 0.1 : 0.9)) return job.kill(host);
+      job.hosts[host].pause();
+      job.after(random.up_to(4s), [&job, host] { job.hosts[host].resume(); });
+    };
+    job.pause = 200ms;
+    job.delay = [&](int host) {
+      if (random.chance(0.1)) fuse = pick(20 * size);
+      return late.contains(host) ? 3s + random.up_to(5s) : 0s;
+    };
+    job.passes = [&](const sim::Datagram&) {
+      if (fuse-- == 0) job.after(0s, strike);
+      return true;
+    };
+    job.pass(1s + random.up_to(200ms));
+    job.separate(late, random.chance(0.3));
+    job.show_deaths_across_cuts();
+    for (int round = 0; round < 3; ++round) {
+      job.pass(1s + random.up_to(2s));
+      strike();
+    }
+    job.pass(15s);
+    job.passes = [](const sim::Datagram&) { return true; };
+    EXPECT_EQ(check_record(job.careers), "") << "seed " << seed;
+    went_on += job.working().empty() ? 0 : 1;
+  }
+  EXPECT_GT(went_on, kSeedsPerShard / 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(Shards, ChangeSearch, testing::Range(0, kShards));
 
 TEST(ChangeRecord, TheCheckFindsPlantedFaults) {

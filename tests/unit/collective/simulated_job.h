@@ -30,6 +30,7 @@ struct SimulatedTcp {
   std::function<bool(const Witness::Card&)> is_running;
   std::function<bool(int watcher, const Witness::Card&)> has_ended;
   std::set<std::pair<uint64_t, uint64_t>> connections;
+  std::set<std::array<uint64_t, 3>> warnings;  // Each has its writer, reader and topic.
   /// By writer and reader. As in the worst case, only an urgent word or the writer's end brings the earlier ones.
   struct Line {
     WordBook written;
@@ -53,6 +54,10 @@ class SimulatedWitness : public Witness {
     return has_ended(peer) ? Sight::ended : Sight::connected;
   }
   void acquit(const Card&, const Address&) override {}
+  void warn(const Card& peer, uint64_t topic) override { tcp_.warnings.insert({card_.id, peer.id, topic}); }
+  bool has_ended_without_warning(const Card& peer, uint64_t topic) const override {
+    return sight_of(peer) == Sight::ended && !tcp_.warnings.contains({peer.id, card_.id, topic});
+  }
 
   void open_line(const Card& peer, const Address&, const std::optional<Key>&) override {
     if (tcp_.passes && tcp_.is_running(peer)) tcp_.lines[{card_.id, peer.id}];

@@ -46,6 +46,44 @@ TEST(Witness, SeesAnEndWhicheverSideDialled) {
   }
 }
 
+TEST(Witness, AnEndComesWithEveryWarningWheneverTheConnectionWasMade) {
+  for (const bool dialler_ends : {false, true}) {
+    std::unique_ptr<Witness> ending = make();
+    const std::unique_ptr<Witness> staying = make();
+    const Witness::Card card = ending->card();
+    ending->warn(staying->card(), 0x1111'1111'1111'1111);
+    dialler_ends ? ending->watch(staying->card(), kLoopback) : staying->watch(card, kLoopback);
+    ASSERT_TRUE(comes_to(*staying, card, Sight::connected));
+    ASSERT_TRUE(comes_to(*ending, staying->card(), Sight::connected));
+    ending->warn(staying->card(), 0x2222'2222'2222'2222);
+    ending->warn({.id = staying->card().id + 2}, 3);
+    std::this_thread::sleep_for(20ms);
+    EXPECT_EQ(staying->sight_of(card), Sight::connected);
+    EXPECT_FALSE(staying->has_ended_without_warning(card, 3));
+    ending.reset();
+    ASSERT_TRUE(comes_to(*staying, card, Sight::ended));
+    EXPECT_FALSE(staying->has_ended_without_warning(card, 0x1111'1111'1111'1111));
+    EXPECT_FALSE(staying->has_ended_without_warning(card, 0x2222'2222'2222'2222));
+    EXPECT_TRUE(staying->has_ended_without_warning(card, 3));
+  }
+}
+
+TEST(Witness, AnEndWithinTheHandshakeHidesNoWarning) {
+  const std::unique_ptr<Witness> staying = make();
+  std::vector<Witness::Card> cards;
+  for (int trial = 0; trial < 600; ++trial) {
+    const std::unique_ptr<Witness> ending = make();
+    cards.push_back(ending->card());
+    if (trial % 4 < 2) ending->warn(staying->card(), 1);
+    trial % 2 == 0 ? ending->watch(staying->card(), kLoopback) : staying->watch(ending->card(), kLoopback);
+    std::this_thread::sleep_for(trial * 500ns);
+    ending->stop();
+    ending->warn(staying->card(), 1);
+  }
+  std::this_thread::sleep_for(100ms);
+  for (const Witness::Card& card : cards) EXPECT_FALSE(staying->has_ended_without_warning(card, 1));
+}
+
 TEST(Witness, TakesNeitherARefusalNorAStrangerForItsPeer) {
   for (const int fault : {0, 1, 2}) {
     const std::unique_ptr<Witness> own = make();
