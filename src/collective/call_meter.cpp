@@ -1,0 +1,101 @@
+#include "collective/call_meter.h"
+
+#include <fmt/format.h>
+
+#include "durable/digest.h"
+
+namespace taketurns::collective {
+namespace {
+
+constexpr size_t kMaxDeaths = 8;
+
+// An address's zone differs between hosts, and so is left out.
+uint64_t id_of(const GroupOptions& options) {
+  std::string text = fmt::format("{} {}", options.name, options.generation.value_or(0));
+  for (const Address& member : options.members) text += fmt::format(" {}:{}", fmt::join(member.host, "."), member.port);
+  for (const int rank : options.job_ranks) text += fmt::format(" {}", rank);
+  return extend_crc(0, std::as_bytes(std::span(text)));
+}
+
+}  // namespace
+
+CallMeter::CallMeter(Core& core, const GroupOptions& options)
+    : core_(core), meter_(options.members.size() > 1 ? core.meter() : nullptr) {
+  if (meter_ == nullptr) return;
+  job_ranks_ = options.job_ranks;
+  group_ = {.id = id_of(options),
+            .rank = job_rank(options.rank),
+            .size = static_cast<int>(options.members.size())};
+  for (int rank = 0; rank < group_.size; ++rank) {
+    meter_->name_peer(options.members[rank], job_rank(rank));
+    group_.is_whole_job &= job_rank(rank) == rank;
+  }
+  entry_ = meter_->add_group([this] { return describe(); });
+}
+
+CallMeter::~CallMeter() {
+  if (meter_ == nullptr) return;
+  meter_->waiting().update(core_.now(), -std::exchange(unfinished_, 0));
+  messages_.clear();
+  meter_->remove_group(entry_);
+}
+
+Completion CallMeter::collective(Completion completion) {
+  if (meter_ == nullptr) return completion;
+  completion.finish = [this, finish = std::move(completion.finish)](const std::optional<Error>& error, int source) {
+    --unfinished_;
+    oldest_since_ = core_.awake();
+    meter_->waiting().update(core_.now(), -1);
+    if (!error && group_.finished++ > 0) meter_->on_collective();
+    note(error);
+    finish(error, source);
+  };
+  ++group_.called;
+  if (unfinished_++ == 0) oldest_since_ = core_.awake();
+  meter_->waiting().update(core_.now(), 1);
+  return completion;
+}
+
+// A receive may be posted long before it is needed, so only the application's own wait counts.
+Completion CallMeter::message(int peer, Completion completion) {
+  if (meter_ == nullptr || !completion.attention) return completion;
+  const auto entry = messages_.insert(messages_.end(), {completion.id, job_rank(peer), completion.attention});
+  completion.finish = [this, entry, finish = std::move(completion.finish)](const std::optional<Error>& error,
+                                                                           int source) {
+    const Duration waited = entry->attention().waited;
+    messages_.erase(entry);
+    meter_->waiting().add_past(core_.now(), waited);
+    if (waited > Duration()) note(error);
+    finish(error, source);
+  };
+  return completion;
+}
+
+void CallMeter::on_withdrawn(uint64_t id) {
+  if (const auto found = std::ranges::find(messages_, id, &Message::id); found != messages_.end()) messages_.erase(found);
+}
+
+void CallMeter::on_death(int rank) {
+  if (meter_ != nullptr && group_.dead.size() < kMaxDeaths && std::ranges::count(group_.dead, job_rank(rank)) == 0)
+    group_.dead.push_back(job_rank(rank));
+}
+
+void CallMeter::note(const std::optional<Error>& error) {
+  if (error && error->code() != ErrorCode::cancelled) meter_->on_failure(error->what(), core_.now());
+}
+
+GroupActivity CallMeter::describe() const {
+  constexpr int kMaxMessagesRead = 1024;
+  GroupActivity group = group_;
+  if (unfinished_ > 0) group.collective_wait = core_.awake() - oldest_since_;
+  int left = kMaxMessagesRead;
+  for (auto message = messages_.begin(); message != messages_.end() && left-- > 0; ++message) {
+    if (const Duration waited = message->attention().waited; waited > group.message_wait) {
+      group.message_wait = waited;
+      group.message_peer = message->peer;
+    }
+  }
+  return group;
+}
+
+}  // namespace taketurns::collective

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <list>
+
+#include "collective/completion.h"
+#include "core/core.h"
+#include "platform/meter.h"
+#include "taketurns/group.h"
+
+namespace taketurns::collective {
+
+/// Tells the core's Meter of one group's operations. Without a meter it does nothing.
+class CallMeter {
+ public:
+  CallMeter(Core& core, const GroupOptions& options);
+  CallMeter(const CallMeter&) = delete;
+  ~CallMeter();
+
+  /// These return a completion that also records the operation's end. It must not be called once this is gone.
+  Completion collective(Completion completion);
+  Completion message(int peer, Completion completion);
+  /// The message's completion will never be called.
+  void on_withdrawn(uint64_t id);
+  void on_death(int rank);
+
+ private:
+  struct Message {
+    uint64_t id;
+    int peer;
+    std::function<Attention()> attention;
+  };
+
+  int job_rank(int rank) const { return rank < 0 || job_ranks_.empty() ? rank : job_ranks_[rank]; }
+  void note(const std::optional<Error>& error);
+  GroupActivity describe() const;
+
+  Core& core_;
+  Meter* const meter_;
+  std::vector<int> job_ranks_;
+  GroupActivity group_;
+  int unfinished_ = 0;
+  Time oldest_since_;  // By Core::awake().
+  std::list<Message> messages_;
+  Meter::Groups::iterator entry_;
+};
+
+}  // namespace taketurns::collective

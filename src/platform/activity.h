@@ -1,0 +1,92 @@
+// What an endpoint tells of its recent work, for the status files. Times are on the endpoint's clock.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "taketurns/units.h"
+
+namespace taketurns {
+
+/// A stretch of time in which an endpoint was sending, or was waiting for other ranks.
+struct Segment {
+  Time start;
+  Time end;
+  Duration busy{};  ///< It is less than the length if short gaps lie within.
+  Bytes delivered;
+  Duration queue{};       ///< The mean queueing delay.
+  Duration overlapped{};  ///< The part of `busy` in which the job still computed, so that a delay cost it nothing.
+};
+
+struct TrafficCounts {
+  Bytes delivered;
+  Bytes retransmitted;
+  Bytes lost_without_queue;  ///< The retransmissions that no full queue explains.
+  Duration busy{};           ///< The time with data that the receiver had room for.
+
+  TrafficCounts operator+(const TrafficCounts& other) const {
+    return {delivered + other.delivered, retransmitted + other.retransmitted,
+            lost_without_queue + other.lost_without_queue, busy + other.busy};
+  }
+  TrafficCounts operator-(const TrafficCounts& other) const {
+    return {delivered - other.delivered, retransmitted - other.retransmitted,
+            lost_without_queue - other.lost_without_queue, busy - other.busy};
+  }
+  TrafficCounts& operator+=(const TrafficCounts& other) { return *this = *this + other; }
+};
+
+/// What an endpoint has sent to another.
+struct PeerActivity {
+  uint64_t endpoint = 0;
+  std::string address;
+  int rank = -1;  ///< Negative if no group has named it.
+  TrafficCounts total;
+  TrafficCounts recent;  ///< Over the last half minute or so.
+  Rate nic_rate;         ///< Zero if the interface states none.
+  /// The peer's clock less this one's, modulo kClockPeriod. It is negative if unknown.
+  Duration clock_offset{-1};
+  Duration round_trip{};
+  bool is_silent = false;
+  bool has_unread = false;  ///< Messages wait for the peer's application.
+};
+
+/// The times in acks wrap around with this period.
+inline constexpr Duration kClockPeriod{int64_t{16} << 32};
+
+/// One rank's view of one group. Ranks are those of the job.
+struct GroupActivity {
+  uint64_t id = 0;  ///< The same on all its ranks.
+  int rank = 0;
+  int size = 0;
+  bool is_whole_job = true;
+  uint64_t called = 0;  ///< Collectives, with the join as the first.
+  uint64_t finished = 0;
+  Duration collective_wait{};  ///< For how long the oldest unfinished one has been the oldest.
+  Duration message_wait{};     ///< The longest that the application has waited for an unfinished send or receive.
+  int message_peer = -1;       ///< Its peer, which is negative for any.
+  std::vector<int> dead;       ///< The first few, in the order in which they were noticed.
+};
+
+struct EndpointActivity {
+  uint64_t id = 0;  ///< The shards of an endpoint report separately, under one id.
+  Time sampled;
+  TrafficCounts total;
+  Duration waited{};  ///< The sum over `waiting`, since the start.
+  Bytes received;
+  uint64_t bursts = 0;
+  uint64_t collectives = 0;
+  uint64_t packets_rejected = 0;
+  Duration time_lost{};
+  Duration timer_lateness{};
+  Duration queue_budget{};
+  int nics_down = 0;
+  bool expects_data = false;  ///< The application has asked for a message that has not come.
+  std::string failure;        ///< The error of the latest operation or stream to fail.
+  Time failed;
+  std::vector<Segment> sending;
+  std::vector<Segment> waiting;  ///< In collectives, and in the sends and receives of groups.
+  std::vector<PeerActivity> peers;
+  std::vector<GroupActivity> groups;
+};
+
+}  // namespace taketurns

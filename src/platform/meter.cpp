@@ -1,0 +1,156 @@
+#include "platform/meter.h"
+
+#include "base/despite_exceptions.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+// These two keep at least ten seconds of the busiest endpoint, in a file of some 30 KB.
+constexpr size_t kMaxSegments = 1024;
+constexpr Duration kMinSegment = 10ms;
+// Long bursts are cut into about this many segments, so that the log holds several of them.
+constexpr int kSegmentsInARun = 24;
+constexpr Duration kMaxSegment = 100ms;
+constexpr Duration kHistory = 120s;
+constexpr Duration kHalfWindow = 15s;
+// A loss is noticed and repaired within this long of the queue that caused it.
+constexpr Duration kQueueMemory = 50ms;
+constexpr size_t kMaxClosedGroups = 4;
+constexpr size_t kMaxNamedPeers = 1 << 17;
+
+}  // namespace
+
+SegmentLog::SegmentLog() {
+  while (segments_.size() < kMaxSegments) segments_.push_back({});
+  segments_.clear();
+}
+
+void SegmentLog::update(Time now, int change, Bytes delivered, Duration queue, bool is_overlapped) {
+  queue_ = queue;
+  if (under_way_ > 0) extend(now, delivered);
+  if (under_way_ == 0) busy_since_ = now;
+  is_overlapped_ = is_overlapped;
+  updated_ = now;
+  under_way_ += change;
+  assert(under_way_ >= 0);
+}
+
+void SegmentLog::add_past(Time now, Duration length) {
+  if (under_way_ > 0 || length <= Duration()) return;
+  update(std::max(updated_, now - length), 1);
+  update(now, -1);
+}
+
+void SegmentLog::extend(Time now, Bytes delivered) {
+  longest_run_ = std::max(longest_run_, now - busy_since_);
+  const Duration length = std::clamp(longest_run_ / kSegmentsInARun, kMinSegment, kMaxSegment);
+  const Duration elapsed = now - updated_;
+  if (segments_.empty() || updated_ - segments_.back().start >= length || elapsed >= length) {
+    if (segments_.size() == kMaxSegments) segments_.pop_front();
+    segments_.push_back({.start = updated_});
+    longest_run_ -= longest_run_ / 256;
+  }
+  Segment& last = segments_.back();
+  last.end = now;
+  last.busy += elapsed;
+  last.delivered += delivered;
+  if (is_overlapped_) last.overlapped += elapsed;
+  if (elapsed > Duration())
+    last.queue += from_seconds(to_seconds(queue_ - last.queue) * to_seconds(elapsed) / to_seconds(last.busy));
+  total_ += elapsed;
+}
+
+std::vector<Segment> SegmentLog::recent(Time now) {
+  if (under_way_ > 0) update(now, 0, {}, queue_, is_overlapped_);
+  // The history ends with the last segment, so that it still shows how a long stall began.
+  while (!segments_.empty() && segments_.front().end < segments_.back().end - kHistory) segments_.pop_front();
+  std::vector<Segment> all(segments_.size());
+  for (size_t index = 0; index < all.size(); ++index) all[index] = segments_[index];
+  return all;
+}
+
+void Meter::on_flow(Flow& flow, const FlowReading& reading) {
+  const Time now = clock_.now();
+  if (reading.queue >= flow.high_queue || now - flow.high_queue_seen > kQueueMemory) {
+    flow.high_queue = reading.queue;
+    flow.high_queue_seen = now;
+  }
+  const Bytes repeated = reading.retransmitted - std::exchange(flow.retransmitted, reading.retransmitted);
+  const TrafficCounts counts{.delivered = reading.delivered,
+                             .retransmitted = repeated,
+                             .lost_without_queue = flow.high_queue < queue_budget_ / 2 ? repeated : Bytes(),
+                             .busy = flow.busy_streams > 0 ? now - flow.updated : Duration()};
+  flow.unreported += counts;
+  flow.updated = now;
+  flow.busy_streams += reading.change;
+  total_ += counts;
+  sending_.update(now, reading.change, reading.delivered, reading.queue, reading.is_overlapped);
+}
+
+void Meter::report(Flow& flow, const Address& address, PeerActivity peer) {
+  if (peer.endpoint == 0) return;
+  Peer& known = peers_[peer.endpoint];
+  const auto named = ranks_.find(address);
+  peer.rank = named != ranks_.end() ? named->second : known.activity.rank;
+  peer.total = known.activity.total + std::exchange(flow.unreported, {});
+  if (peer.clock_offset < Duration()) peer.clock_offset = known.activity.clock_offset;
+  if (std::exchange(known.is_current, true)) peer.has_unread |= known.activity.has_unread;
+  known.activity = std::move(peer);
+  known.address = address;
+  known.reported = clock_.now();
+}
+
+Meter::Groups::iterator Meter::add_group(std::function<GroupActivity()> describe) {
+  return groups_.insert(groups_.end(), std::move(describe));
+}
+
+// A closed group still tells which rank this was, and who had died.
+void Meter::remove_group(Groups::iterator group) noexcept {
+  despite_exceptions([&] { closed_groups_.push_back((*group)()); });
+  if (closed_groups_.size() > kMaxClosedGroups) closed_groups_.erase(closed_groups_.begin());
+  groups_.erase(group);
+}
+
+void Meter::name_peer(const Address& address, int rank) {
+  if (ranks_.size() >= kMaxNamedPeers) ranks_.clear();
+  ranks_.try_emplace(address, rank);
+}
+
+void Meter::on_failure(const char* message, Time time) noexcept {
+  if (!failure_.empty() && time <= failed_) return;
+  despite_exceptions([&] { failure_ = message; });
+  failed_ = time;
+}
+
+EndpointActivity Meter::sample() {
+  const Time now = clock_.now();
+  EndpointActivity all{.sampled = now,
+                       .total = total_,
+                       .collectives = collectives_,
+                       .queue_budget = queue_budget_,
+                       .failure = failure_,
+                       .failed = failed_,
+                       .sending = sending_.recent(now),
+                       .waiting = waiting_.recent(now)};
+  all.total.busy = sending_.total();
+  all.waited = waiting_.total();
+  const bool turns = now - window_turned_ >= kHalfWindow;
+  if (turns) window_turned_ = now;
+  std::erase_if(peers_, [&](const auto& entry) { return now - entry.second.reported > kHistory; });
+  for (auto& [id, peer] : peers_) {
+    if (turns) peer.older = std::exchange(peer.newer, peer.activity.total);
+    if (!std::exchange(peer.is_current, false)) peer.activity.is_silent = peer.activity.has_unread = false;
+    PeerActivity& activity = all.peers.emplace_back(peer.activity);
+    activity.address = to_string(peer.address);
+    activity.recent = activity.total - peer.older;
+  }
+  for (const auto& describe : groups_) all.groups.push_back(describe());
+  for (auto closed = closed_groups_.rbegin(); closed != closed_groups_.rend(); ++closed) {
+    if (std::ranges::count(all.groups, closed->id, &GroupActivity::id) == 0) all.groups.push_back(*closed);
+  }
+  return all;
+}
+
+}  // namespace taketurns

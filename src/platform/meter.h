@@ -1,0 +1,103 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+
+#include "base/ring.h"
+#include "platform/activity.h"
+#include "platform/timer.h"
+#include "taketurns/address.h"
+
+namespace taketurns {
+
+/// Records when at least one of several things was under way. It allocates only when it is made.
+class SegmentLog {
+ public:
+  SegmentLog();
+
+  /// `change` more things are under way from now on. The other arguments describe the time since the last call.
+  void update(Time now, int change, Bytes delivered = {}, Duration queue = {}, bool is_overlapped = false);
+  /// Counts the time before `now` as busy, as far back as the last update.
+  void add_past(Time now, Duration length);
+  std::vector<Segment> recent(Time now);
+  Duration total() const { return total_; }
+
+ private:
+  void extend(Time now, Bytes delivered);
+
+  Ring<Segment> segments_;
+  int under_way_ = 0;
+  Time updated_;
+  Time busy_since_;
+  Duration longest_run_{};  // It decays.
+  Duration total_{};
+  Duration queue_{};
+  bool is_overlapped_ = false;
+};
+
+/// Gathers one core's EndpointActivity. A core has none unless status files are wanted.
+class Meter {
+ public:
+  /// What one flow keeps for its meter.
+  struct Flow {
+    TrafficCounts unreported;
+    Bytes retransmitted;
+    int busy_streams = 0;
+    Time updated;
+    Duration high_queue{};  // The longest lately, which was seen at the following time.
+    Time high_queue_seen;
+  };
+
+  struct FlowReading {
+    int change = 0;  ///< In the number of its streams that have data on the way.
+    Bytes delivered;
+    Bytes retransmitted;  ///< Since the flow began.
+    Duration queue{};
+    bool is_overlapped = false;
+  };
+
+  using Groups = std::list<std::function<GroupActivity()>>;
+
+  Meter(const Clock& clock, Duration queue_budget) : clock_(clock), queue_budget_(queue_budget) {}
+
+  void on_flow(Flow& flow, const FlowReading& reading);
+  /// Takes over the flow's counts. `peer` gives the rest.
+  void report(Flow& flow, const Address& address, PeerActivity peer);
+
+  Groups::iterator add_group(std::function<GroupActivity()> describe);
+  void remove_group(Groups::iterator group) noexcept;
+  void name_peer(const Address& address, int rank);
+  SegmentLog& waiting() { return waiting_; }
+  void on_collective() { ++collectives_; }
+  void on_failure(const char* message, Time time) noexcept;
+
+  /// Fills in all but what the core's statistics give. Every flow must have reported since the last call.
+  EndpointActivity sample();
+
+ private:
+  struct Peer {
+    PeerActivity activity;
+    Address address;
+    Time reported;
+    bool is_current = false;  // A flow has reported since the last sample.
+    TrafficCounts older;      // The totals at the last two turns of the window.
+    TrafficCounts newer;
+  };
+
+  const Clock& clock_;
+  const Duration queue_budget_;
+  SegmentLog sending_;
+  SegmentLog waiting_;
+  TrafficCounts total_;
+  uint64_t collectives_ = 0;
+  std::map<uint64_t, Peer> peers_;
+  std::map<Address, int> ranks_;
+  Time window_turned_;
+  Groups groups_;
+  std::vector<GroupActivity> closed_groups_;
+  std::string failure_;
+  Time failed_;
+};
+
+}  // namespace taketurns

@@ -1,0 +1,47 @@
+// The contents of one process's status files.
+#pragma once
+
+#include <string_view>
+
+#include "platform/activity.h"
+
+namespace taketurns::telemetry {
+
+inline constexpr std::string_view kFilePrefix = "taketurns-";
+/// A process writes this often, and less often while its endpoints do nothing.
+inline constexpr Duration kInterval = std::chrono::seconds(2);
+inline constexpr Duration kIdleInterval = std::chrono::seconds(5);
+
+struct ProcessIdentity {
+  std::string job;
+  bool is_job_named = false;  ///< By a launcher or the user. Otherwise `job` is the program's name.
+  int rank = -1;              ///< Negative if unknown.
+  std::string host;
+  uint64_t network = 0;  ///< It tells apart the network namespaces of hosts with one name.
+  int pid = 0;
+  uint64_t instance = 0;  ///< It is random, since containers reuse pids, and a process may load two copies of this code.
+};
+
+struct Snapshot {
+  ProcessIdentity process;
+  Duration started{};  ///< These two are Unix times, by the process's own clock.
+  Duration written{};
+  Duration folder_clock_lead{};  ///< How far the clock that stamps the folder's files is ahead of that one.
+  bool has_ended = false;        ///< It has closed its last endpoint, or has exited.
+  /// The sums of the counters of endpoints that are no longer listed.
+  EndpointActivity retired;
+  std::vector<EndpointActivity> endpoints;
+};
+
+/// Adds the counters, and takes the worse of each gauge.
+void add_counters(EndpointActivity& sum, const EndpointActivity& part);
+/// The launcher's, or else the one in its largest group. Negative if there is neither.
+int rank_of(const Snapshot& snapshot);
+
+std::string to_json(const Snapshot& snapshot);
+/// Throws Error(invalid_argument) with the cause.
+Snapshot parse_snapshot(std::string_view json);
+/// In Prometheus's text format, with fewer than 50 series however many peers there are.
+std::string to_textfile(const Snapshot& snapshot);
+
+}  // namespace taketurns::telemetry
