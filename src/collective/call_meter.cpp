@@ -25,11 +25,9 @@ CallMeter::CallMeter(Core& core, const GroupOptions& options)
   job_ranks_ = options.job_ranks;
   group_ = {.id = id_of(options),
             .rank = job_rank(options.rank),
-            .size = static_cast<int>(options.members.size())};
-  for (int rank = 0; rank < group_.size; ++rank) {
-    meter_->name_peer(options.members[rank], job_rank(rank));
-    group_.is_whole_job &= job_rank(rank) == rank;
-  }
+            .size = static_cast<int>(options.members.size()),
+ .has_job_ranks = !job_ranks_.empty()};
+  for (int rank = 0; rank < group_.size; ++rank) meter_->name_peer(options.members[rank], job_rank(rank));
   entry_ = meter_->add_group([this] { return describe(); });
 }
 

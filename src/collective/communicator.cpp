@@ -19,6 +19,7 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
     : environment_(environment),
       rank_(options.rank),
       callbacks_(std::move(callbacks)),
+      meter_(environment.transport, options),
       membership_(environment, options, charter,
                   {.on_failure = [this](const Error& error) { stop(error); },
                    .on_departure = [this](int rank, uint64_t collectives) { on_departure(rank, collectives); },
@@ -47,7 +48,7 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
   if (succession_.is_ready() && !stopped_) abort("it called a collective after asking for the next generation");
-  order_.add(place, std::move(plan), std::move(completion));
+  order_.add(place, std::move(plan), meter_.collective(std::move(completion)));
   check_held_calls();
 }
 
@@ -59,15 +60,19 @@ void Communicator::give_up_place(CallOrder::Id place) {
 
 void Communicator::send(Input data, int destination, int tag, ElementType type, Completion completion) {
   if (stopped_) return completion.finish(stopped_, -1);
-  point_to_point_.send(data, destination, tag, type, std::move(completion));
+  point_to_point_.send(data, destination, tag, type, meter_.message(destination, std::move(completion)));
 }
 
 void Communicator::receive(Output data, int source, int tag, ElementType type, Completion completion) {
   if (stopped_) return completion.finish(stopped_, -1);
-  point_to_point_.receive(data, source, tag, type, std::move(completion));
+  point_to_point_.receive(data, source, tag, type, meter_.message(source, std::move(completion)));
 }
 
-bool Communicator::withdraw(uint64_t id) { return point_to_point_.withdraw(id); }
+bool Communicator::withdraw(uint64_t id) {
+  const bool is_withdrawn = point_to_point_.withdraw(id);
+  if (is_withdrawn) meter_.on_withdrawn(id);
+  return is_withdrawn;
+}
 
 void Communicator::abort(std::string_view reason) {
   membership_.fail(Error(ErrorCode::aborted, fmt::format("{} aborted the group: {}", membership_.name(rank_), reason)));
@@ -85,6 +90,7 @@ void Communicator::on_departure(int rank, uint64_t collectives) {
 }
 
 void Communicator::on_death(int rank, const Error& error) {
+  meter_.on_death(rank);
   callbacks_.on_death(rank, error);
   if (stopped_) return;
   scheduler_.on_death(rank);

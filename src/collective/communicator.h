@@ -1,6 +1,7 @@
 // One rank of one group, as a state machine. No call here blocks.
 #pragma once
 
+#include "collective/call_meter.h"
 #include "collective/call_order.h"
 #include "collective/point_to_point.h"
 #include "collective/scheduler.h"
@@ -75,6 +76,7 @@ class Communicator {
   Environment& environment_;
   int rank_;
   Callbacks callbacks_;
+  CallMeter meter_;
   Membership membership_;
   PointToPoint point_to_point_;
   Scheduler scheduler_;

@@ -14,6 +14,7 @@
 #include "context/shared_state.h"
 #include "context/spare_tasks.h"
 #include "platform/event_log.h"
+#include "platform/meter.h"
 #include "platform/timed_disk.h"
 #include "platform/timer.h"
 #include "taketurns/settings.h"
@@ -71,6 +72,7 @@ struct Context {
   SharedBursts& bursts;
   Handshake handshake;
   EventLog events{clock};
+  std::unique_ptr<Meter> meter;  ///< It is null unless status files are kept.
   NicTable nics{platform.network, clock, events, *shared};
   AddressBook peers;
   NoteQueue notes{clock};

@@ -19,6 +19,8 @@ class SharedState {
   /// Returns the identity for a new shard, which has drawn a random one. Those of one endpoint differ only in their
   /// lowest bits.
   uint64_t identity_for(uint64_t drawn);
+  /// Only for an identity that identity_for() has returned.
+  bool is_first(uint64_t identity) const { return identity == first_identity_; }
   /// The same number for all the shards of an endpoint.
   static uint64_t endpoint_of(uint64_t identity) { return identity / kMaxShards; }
 

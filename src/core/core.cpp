@@ -7,6 +7,7 @@
 
 #include "base/host_and_port.h"
 #include "context/application_task.h"
+#include "core/sample.h"
 #include "path/rail_plan.h"
 #include "session/inbound_session.h"
 #include "session/invitations.h"
@@ -165,6 +166,10 @@ class EndpointCore final : public Core {
   void record_event(LogLevel level, EventKind kind, const std::string& message) override {
     context_.events.record(level, kind, {}, [&] { return message; });
   }
+
+  void start_meter() override { context_.meter = std::make_unique<Meter>(context_.clock, context_.settings.queue_budget); }
+  Meter* meter() override { return context_.meter.get(); }
+  EndpointActivity activity() override { return sample_activity(context_, flows_); }
 
   void set_note_handlers(NoteHandlers handlers) override { context_.notes.set_handlers(std::move(handlers)); }
 

@@ -12,7 +12,9 @@
 
 namespace taketurns {
 
+class Meter;
 class SharedState;
+struct EndpointActivity;
 
 /// Where, when and how a batch of datagrams was received.
 struct RxMetadata {
@@ -63,6 +65,11 @@ class Core : public Transport {
   virtual void start_events(LogOptions options) = 0;
   /// Records an event of another shard, under a new number and time.
   virtual void add_event(const LogEvent& event) = 0;
+
+  /// Call it before any stream is opened. Until then meter() is null, and activity() must not be called.
+  virtual void start_meter() = 0;
+  virtual Meter* meter() = 0;
+  virtual EndpointActivity activity() = 0;
 
   /// Without handlers, notes are dropped. They are called as callbacks are.
   virtual void set_note_handlers(NoteHandlers handlers) = 0;

@@ -55,9 +55,22 @@ Reactor::Reactor(const EndpointOptions& options, LogOptions log, std::shared_ptr
   warn_of_unknown_variables();
   core_->start_events(std::move(log));
   if (local_peers_) poller_.add(local_peers_->descriptor());
+  status_ = telemetry::Registration::open([this] { post([this] { report_activity(false); }); });
+  if (status_) core_->start_meter();
+}
+
+void Reactor::report_activity(bool is_closed) noexcept {
+  despite_exceptions([&] {
+    EndpointActivity activity = transport().activity();
+    activity.address = to_string(address());
+    activity.is_closed = is_closed;
+    status_->deliver(std::move(activity));
+  });
 }
 
 Reactor::~Reactor() {
+  if (status_) report_activity(true);
+  status_.reset();
   // Actions that never ran may own streams, which must go before the core.
   std::unique_lock lock(posted_mutex_);
   const auto dropped = std::exchange(posted_, {});

@@ -15,6 +15,7 @@
 #include "shared_memory/unix_local_peers.h"
 #include "sockets/socket_network.h"
 #include "taketurns/event_loop.h"
+#include "telemetry/reporter.h"
 
 namespace taketurns {
 
@@ -73,6 +74,7 @@ class Reactor {
   void post(std::function<void()> action);
 
  private:
+  void report_activity(bool is_closed) noexcept;
   void run_posted();
   void collect();
   void take_in();
@@ -93,6 +95,7 @@ class Reactor {
   Platform platform_;
   ApplicationTransport application_{core_, disk_.get()};
   std::unique_ptr<Core> core_;
+  std::unique_ptr<telemetry::Registration> status_;  // Null unless status files are kept.
   Time due_{};
   ReplyPolling reply_polling_;
   std::atomic<Time> awake_until_;

@@ -45,7 +45,6 @@ struct PeerActivity {
   Rate nic_rate;         ///< Zero if the interface states none.
   /// The peer's clock less this one's, modulo kClockPeriod. It is negative if unknown.
   Duration clock_offset{-1};
-  Duration round_trip{};
   bool is_silent = false;
   bool has_unread = false;  ///< Messages wait for the peer's application.
 };
@@ -58,7 +57,7 @@ struct GroupActivity {
   uint64_t id = 0;  ///< The same on all its ranks.
   int rank = 0;
   int size = 0;
-  bool is_whole_job = true;
+  bool has_job_ranks = false;  ///< Otherwise they are only the group's own.
   uint64_t called = 0;  ///< Collectives, with the join as the first.
   uint64_t finished = 0;
   Duration collective_wait{};  ///< For how long the oldest unfinished one has been the oldest.
@@ -69,7 +68,10 @@ struct GroupActivity {
 
 struct EndpointActivity {
   uint64_t id = 0;  ///< The shards of an endpoint report separately, under one id.
+  std::string address;
+  bool is_closed = false;
   Time sampled;
+  Duration sampled_unix{};  ///< The same moment as a Unix time.
   TrafficCounts total;
   Duration waited{};  ///< The sum over `waiting`, since the start.
   Bytes received;

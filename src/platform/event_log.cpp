@@ -25,6 +25,13 @@ bool EventLog::take_quota(const LogEvent& event) {
   return quota.left-- > 0;
 }
 
+const LogEvent* EventLog::last_warning(EventKind kind) const {
+  for (auto event = others_.rbegin(); event != others_.rend(); ++event) {
+    if (event->kind == kind && event->level == LogLevel::warning) return &*event;
+  }
+  return nullptr;
+}
+
 std::vector<LogEvent> EventLog::after(uint64_t number) const {
   const auto newer = [&](const std::deque<LogEvent>& ring) {
     return std::ranges::upper_bound(ring, number, {}, &LogEvent::number);

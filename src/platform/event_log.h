@@ -29,6 +29,8 @@ class EventLog {
 
   /// Returns the kept events that are numbered above `number`, in order.
   std::vector<LogEvent> after(uint64_t number) const;
+  /// Null if none of this kind is kept.
+  const LogEvent* last_warning(EventKind kind) const;
 
  private:
   struct Quota {

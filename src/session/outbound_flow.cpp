@@ -75,6 +75,7 @@ OutboundFlow::OutboundFlow(Context& context, const Peer& peer, const std::option
 // The Close frees this session's share of the responder's buffer, which would otherwise be held until it timed out.
 OutboundFlow::~OutboundFlow() {
   if (udp_) despite_exceptions([this] { udp_->close(); });
+  if (context_.meter) despite_exceptions([this] { report_to_meter(false); });
   context_.ports.on_flow_closed();
 }
 

@@ -41,6 +41,9 @@ class OutboundFlow final : public StreamFlow {
   /// Returns the handshake for the peer's own key if it has one, and else for the endpoint's key.
   Handshake& handshake() { return peer_key_ ? peer_key_->handshake : context_.handshake; }
   FlowStatistics statistics() const;
+  void measure(int change, Bytes delivered) override;
+  /// Reading the streams takes time in proportion to their number.
+  void report_to_meter(bool reads_streams);
   std::optional<std::string_view> broken_invariant() const;
 
   /// These return false if the packet is malformed, forged or replayed.
@@ -108,6 +111,7 @@ class OutboundFlow final : public StreamFlow {
   FlowStatistics totals_;
   FlowMonitor monitor_{context_.events, context_.clock};
   BurstPart burst_part_;
+  Meter::Flow metered_;
   HandshakePacket hello_;
   Nonce session_token_{};
   std::optional<Nonce> fallback_nonce_;

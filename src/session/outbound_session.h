@@ -44,6 +44,7 @@ class OutboundSession final : public FlowSession,
   Duration reply_time() const override { return probes_.reply_time(); }
   Duration unanswered_for() const override { return probes_.unanswered_for(); }
   Duration blocked_for(const LostData& lost) const override;
+  const FlowControl& control() const { return control_; }
   void describe(FlowStatistics& statistics) const override;
   std::string_view guard_state() const override { return control_.status().guard; }
   std::optional<std::string_view> broken_invariant() const;

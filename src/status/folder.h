@@ -1,11 +1,18 @@
 #pragma once
 
 #include <filesystem>
-#include <vector>
+
+#include "telemetry/snapshot.h"
 
 namespace taketurns::status {
 
-/// Lists the status files in a folder. Throws Error(system) if it cannot be read.
-std::vector<std::filesystem::path> status_files(const std::filesystem::path& folder);
+struct Folder {
+  std::vector<telemetry::Snapshot> snapshots;
+  std::vector<std::string> skipped;  ///< As in a Report.
+  Duration now{};                    ///< By the clock that stamps its files.
+};
+
+/// Throws Error(system) if the folder cannot be listed.
+Folder read_folder(const std::filesystem::path& path);
 
 }  // namespace taketurns::status

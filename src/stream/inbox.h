@@ -49,6 +49,10 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void on_fragment(uint64_t message, const DataHeader& header, ByteSpan bytes);
   /// Whether the stream's end has arrived, and the sender has yet to confirm its commit.
   bool is_ending() const { return reassembly_.whole().ended && !acknowledged_.ended && !is_over(); }
+  /// Whether the application has posted a buffer that is still unfilled, or is blocked in a receive.
+  bool expects_data() const {
+    return !is_over() && (waits_.is_blocked() || reassembly_.credit().posted_below > reassembly_.whole().messages);
+  }
   /// The Status that the sender is owed, if any.
   std::optional<Status> take_status();
 

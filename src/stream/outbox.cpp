@@ -196,12 +196,19 @@ void Outbox::report_to_burst() {
   if (urgent_) return;
   if (flow_.is_local()) {
     queue_.take_received();
+    measure(false, {});
     return burst_.update({}, context_.clock.now());
   }
   const bool blocked =
       !is_verified() || state_ == StreamState::stalled || (!queue_.has_outstanding() && waits_for_credit());
-  burst_.update({.backlog = queue_.unreceived(), .acknowledged = queue_.take_received(), .blocked = blocked},
-                context_.clock.now());
+  const Bytes delivered = queue_.take_received();
+  measure(!blocked && queue_.unreceived() > Bytes(), delivered);
+  burst_.update({.backlog = queue_.unreceived(), .acknowledged = delivered, .blocked = blocked}, context_.clock.now());
+}
+
+void Outbox::measure(bool is_busy, Bytes delivered) {
+  if (!context_.meter || (is_busy == is_metered_ && delivered == Bytes())) return;
+  flow_.measure(int{is_busy} - int{std::exchange(is_metered_, is_busy)}, delivered);
 }
 
 std::optional<Address> Outbox::peer() const { return flow_.peer(); }

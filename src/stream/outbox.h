@@ -118,6 +118,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void on_more_queued();
   void follow_credit(const Credit& credit);
   void report_to_burst();
+  void measure(bool is_busy, Bytes delivered);
   void assert_invariants() const;
 
   // outbox_attachment.cpp attaches to a receiver, and takes its frames.
@@ -181,6 +182,7 @@ class Outbox final : public SendStream, public StreamEnd {
   const bool awaits_confirmation_;
   SendQueue queue_;
   BurstAccount burst_;
+  bool is_metered_ = false;  // The flow's meter counts it as having data on the way.
   Cursor resumed_at_;  // This is where it resumed, until it forgets its digests.
   std::optional<Cursor> seek_request_;
   uint64_t crc_bytes_of_request_ = 0;

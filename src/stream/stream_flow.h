@@ -30,6 +30,8 @@ class StreamFlow {
   virtual size_t stream_count() const = 0;
   virtual SessionWatch& watch() = 0;
   virtual BurstPart& burst_part() = 0;
+  /// Only for an endpoint with a Meter. `change` is in the number of its streams that have data on the way.
+  virtual void measure(int change, Bytes delivered) = 0;
   virtual void on_invitation(const Address& from) = 0;
   /// Throws Error(invalid_argument) if all slots are taken.
   virtual Binding add(Outbox& outbox) = 0;

@@ -1,5 +1,8 @@
 #include "telemetry/reporter.h"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <condition_variable>
 #include <list>
 #include <mutex>

@@ -16,6 +16,7 @@ struct ProcessIdentity {
   std::string job;
   bool is_job_named = false;  ///< By a launcher or the user. Otherwise `job` is the program's name.
   int rank = -1;              ///< Negative if unknown.
+  int launched = 0;           ///< How many ranks the launcher has started, or zero.
   std::string host;
   uint64_t network = 0;  ///< It tells apart the network namespaces of hosts with one name.
   int pid = 0;
@@ -35,7 +36,7 @@ struct Snapshot {
 
 /// Adds the counters, and takes the worse of each gauge.
 void add_counters(EndpointActivity& sum, const EndpointActivity& part);
-/// The launcher's, or else the one in its largest group. Negative if there is neither.
+/// The one in its largest group that spans the job, or else the launcher's. Negative if there is neither.
 int rank_of(const Snapshot& snapshot);
 
 std::string to_json(const Snapshot& snapshot);

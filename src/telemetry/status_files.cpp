@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <random>
 
 #include "os/descriptor.h"
@@ -56,6 +57,13 @@ class Draft {
   Descriptor file_;
   Duration clock_lead_{};
 };
+
+/// Whether a file's stem has the form taketurns-HOST-PID-INSTANCE.
+bool is_process_name(std::string_view stem) {
+  const std::string_view instance = stem.substr(stem.rfind('-') + 1);
+  return std::ranges::count(stem, '-') == 3 && instance.size() == 8 &&
+         instance.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
 
 std::string for_file_name(std::string text) {
   for (char& letter : text) {

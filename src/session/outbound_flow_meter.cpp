@@ -1,0 +1,36 @@
+// What an OutboundFlow tells its endpoint's Meter.
+#include "base/nic_rate.h"
+#include "session/outbound_flow.h"
+#include "stream/outbox.h"
+
+namespace taketurns {
+
+void OutboundFlow::measure(int change, Bytes delivered) {
+  const std::optional<BurstProgress> burst = context_.bursts.progress(burst_part_);
+  context_.meter->on_flow(metered_, {.change = change,
+                                     .delivered = delivered,
+                                     .retransmitted = totals_.retransmitted,
+                                     .queue = udp_ ? udp_->control().path().queueing() : Duration(),
+                                     .is_overlapped = burst && burst->overlapped});
+}
+
+void OutboundFlow::report_to_meter(bool reads_streams) {
+  static_assert(kClockPeriod == Tick(int64_t{1} << 32));
+  constexpr Duration kSilence = std::chrono::seconds(2);
+  PeerActivity activity{.endpoint = SharedState::endpoint_of(responder_),
+                        .is_silent = !outboxes_.empty() && (!session_ || session_->unanswered_for() > kSilence)};
+  if (udp_) {
+    const FlowControl& control = udp_->control();
+    if (control.nic_rate() < kUnknownNicRate) activity.nic_rate = control.nic_rate();
+    if (const std::optional<Duration> one_way = control.path().base_one_way())
+      activity.clock_offset = ((*one_way - control.path().min_round_trip() / 2) % kClockPeriod + kClockPeriod) % kClockPeriod;
+  }
+  if (reads_streams) {
+    outboxes_.for_each([&](const Outbox& outbox) {
+      activity.has_unread |= outbox.state() != StreamState::failed && outbox.handed_over() < outbox.queued().messages;
+    });
+  }
+  context_.meter->report(metered_, peer().value_or(Address()), std::move(activity));
+}
+
+}  // namespace taketurns

@@ -1,0 +1,167 @@
+// Whom a job usually waits for.
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "status/findings.h"
+
+namespace taketurns::status {
+namespace {
+
+// A straggler computes for this much longer than its peers, and so costs the job at least the second part of its time.
+constexpr double kMinSlowness = 0.045;
+constexpr double kMinCost = 0.01;
+// It is late in this part of the samples, and by this many standard errors, which chance seldom gives one of thousands.
+constexpr double kMinLatePart = 0.75;
+constexpr double kMinScore = 5;
+constexpr size_t kMinSamples = 5;
+constexpr int kSlices = 12;
+// A rank that has only just slowed down shows in the shorter of these windows.
+constexpr double kWindows[] = {120, 20};
+// A rank is compared with at most this many others, spread over the job.
+constexpr size_t kMaxOthers = 16;
+
+/// How much later than its peers a rank was, on several occasions.
+struct Lateness {
+  std::vector<double> samples;
+  double computing = 0;  // The peers' time outside communication, over all of those.
+  double window = 0;
+};
+
+double busy_between(const std::vector<Span>& spans, double from, double to) {
+  double busy = 0;
+  for (const Span& span : spans) {
+    const double common = std::min(span.end, to) - std::max(span.start, from);
+    if (common > 0) busy += span.busy * common / (span.end - span.start);
+  }
+  return std::min(busy, to - from);
+}
+
+// A collective ends on all its ranks together, so the rank that comes last is the one that spends the least time in it.
+std::vector<Lateness> lateness_in_groups(const Job& job, double window) {
+  std::vector<size_t> members;
+  double from = -HUGE_VAL, to = HUGE_VAL;
+  for (size_t index = 0; index < job.ranks.size(); ++index) {
+    const Rank& rank = job.ranks[index];
+    const std::vector<Pause> pauses = pauses_between(rank.waiting);
+    if (!rank.is_running() || pauses.size() < kMinSamples) continue;
+    members.push_back(index);
+    from = std::max(from, pauses.front().end);
+    to = std::min(to, pauses.back().start);
+  }
+  from = std::max(from, to - window);
+  std::vector<Lateness> all(job.ranks.size(), {.window = to - from});
+  for (int slice = 0; slice < kSlices && members.size() > 1 && from < to; ++slice) {
+    const double length = (to - from) / kSlices;
+    std::vector<double> waits;
+    for (const size_t index : members)
+      waits.push_back(busy_between(job.ranks[index].waiting, from + slice * length, from + (slice + 1) * length));
+    // This is the upper median, since half of a job's ranks may be on one slow host.
+    std::vector<double> sorted = waits;
+    std::ranges::sort(sorted);
+    const double usual = sorted[sorted.size() / 2];
+    for (size_t member = 0; member < members.size(); ++member) {
+      Lateness& lateness = all[members[member]];
+      lateness.computing += length - usual;
+      const double others = waits[member] < usual ? usual : sorted[sorted.size() / 2 - 1];
+      if (usual > 0) lateness.samples.push_back(others - waits[member]);
+    }
+  }
+  return all;
+}
+
+/// The first pause that begins at about the same time as `own`.
+std::optional<Pause> counterpart(const std::vector<Pause>& pauses, const Pause& own) {
+  const double slack = own.length() / 2;
+  const auto found = std::ranges::lower_bound(pauses, own.start - slack, {}, &Pause::start);
+  return found != pauses.end() && found->start < own.start + slack ? std::optional(*found) : std::nullopt;
+}
+
+// A straggler stops sending when its peers do, and begins again after them. A later stage of a pipeline begins after
+// them too, but does not stop with them.
+std::vector<Lateness> lateness_in_flows(const Job& job, double window) {
+  std::vector<std::vector<Pause>> pauses(job.ranks.size());
+  std::vector<size_t> senders;
+  for (size_t index = 0; index < job.ranks.size(); ++index) {
+    if (job.ranks[index].is_running()) pauses[index] = long_pauses(job.ranks[index]);
+    if (!pauses[index].empty()) senders.push_back(index);
+  }
+  std::vector<Lateness> all(job.ranks.size());
+  const size_t compared = std::min(senders.size(), kMaxOthers);
+  for (const size_t index : senders) {
+    Lateness& lateness = all[index];
+    std::vector<double> shifts;
+    for (const Pause& own : pauses[index]) {
+      if (own.start < pauses[index].back().end - window) continue;
+      std::vector<double> starts, ends;
+      for (size_t pick = 0; pick < compared; ++pick) {
+        const size_t other = senders[pick * senders.size() / compared];
+        if (const std::optional<Pause> theirs = other != index ? counterpart(pauses[other], own) : std::nullopt) {
+          starts.push_back(theirs->start);
+          ends.push_back(theirs->end);
+        }
+      }
+      if (starts.empty()) continue;
+      shifts.push_back(own.start - median(starts));
+      lateness.samples.push_back(own.end - median(ends));
+      lateness.computing += median(ends) - median(starts);
+      lateness.window += own.length();
+    }
+    const double shift = shifts.empty() ? 0 : std::abs(median(shifts));
+    for (double& sample : lateness.samples) sample -= shift;
+  }
+  return all;
+}
+
+// Winsorizing keeps a rare long delay, such as a checkpoint's, from either making or hiding a straggler.
+std::optional<double> usual_delay(const Lateness& lateness) {
+  const std::vector<double>& samples = lateness.samples;
+  if (samples.size() < kMinSamples || lateness.computing <= 0) return std::nullopt;
+  const auto count = static_cast<double>(samples.size());
+  const double low = quantile(samples, 0.15), high = quantile(samples, 0.85);
+  double mean = 0, variance = 0;
+  for (const double sample : samples) mean += std::min(std::max(sample, low), high) / count;
+  for (const double sample : samples) variance += std::pow(std::min(std::max(sample, low), high) - mean, 2) / (count - 1);
+  const double standard_error = std::sqrt(variance / count) / 0.7;
+  const bool stands_out = quantile(samples, 1 - kMinLatePart) > 0 && mean > kMinScore * standard_error;
+  const double delay = mean * count;
+  if (!stands_out || delay < kMinSlowness * lateness.computing || delay < kMinCost * lateness.window) return std::nullopt;
+  return delay;
+}
+
+}  // namespace
+
+std::vector<Pause> long_pauses(const Rank& rank) {
+  constexpr size_t kRarePauses = 3;
+  constexpr double kMinPause = 0.005;
+  std::vector<Pause> pauses = pauses_between(rank.sending);
+  std::vector<std::pair<double, double>> lengths;
+  for (const Pause& pause : pauses) lengths.emplace_back(pause.length(), pause.length());
+  std::ranges::sort(lengths);
+  lengths.resize(lengths.size() - std::min(kRarePauses, lengths.size() / 4));
+  const double least = std::max(kMinPause, weighted_quantile(lengths, 0.75) / 4);
+  std::erase_if(pauses, [least](const Pause& pause) { return pause.length() < least; });
+  return pauses;
+}
+
+std::vector<Finding> find_stragglers(const Job& job) {
+  const bool has_groups = std::ranges::any_of(job.ranks, [](const Rank& rank) { return !rank.waiting.empty(); });
+  for (const double window : kWindows) {
+    const std::vector<Lateness> all = has_groups ? lateness_in_groups(job, window) : lateness_in_flows(job, window);
+    std::vector<double> slowness;
+    for (const Lateness& each : all) slowness.push_back(usual_delay(each).value_or(0) / std::max(each.computing, 1e-9));
+    const double worst = std::ranges::max(slowness);
+    if (worst <= 0) continue;
+    // Nobody waits for a rank that is far less late than the last.
+    std::vector<size_t> ranks;
+    for (size_t index = 0; index < all.size(); ++index) {
+      if (slowness[index] > 0.6 * worst) ranks.push_back(index);
+    }
+    return {{Finding::Kind::straggler, ranks,
+             fmt::format("The job usually waits for {}, whose computing takes {:.0f}% longer than the others'.",
+                         name_ranks(job, ranks), 100 * worst)}};
+  }
+  return {};
+}
+
+}  // namespace taketurns::status
