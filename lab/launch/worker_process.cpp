@@ -30,6 +30,9 @@ void run_worker(const Scenario& scenario, Fabric& fabric, const WorkerLaunch& la
   if (const sched_param none{}; launch.low_priority) ::sched_setscheduler(0, SCHED_IDLE, &none);
   request_short_slice();
   const JobId job = scenario.workers[launch.id].job;
+  // These name the worker in its status files.
+  ::setenv("TAKETURNS_JOB", scenario.jobs[job].name.c_str(), 1);
+  ::setenv("RANK", std::to_string(launch.id - scenario.jobs[job].first_worker).c_str(), 1);
   const bool lost_disk = exists(log_path(launch.run_folder, launch.id)) && !exists(launch.state_folder);
   const std::unique_ptr<WorkerLoop> loop = fabric.open(launch.id, {.key = job_key(launch.run, job),
                                                                    .settings = scenario.settings(launch.id),
