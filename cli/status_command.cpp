@@ -28,7 +28,8 @@ void show_status(const StatusOptions& options) {
   flush_standard_output();
   if (options.scenario.empty()) return;
   const std::string scenario = to_scenario(report);
-  if (!(std::ofstream(options.scenario) << scenario << std::flush)) throw errno_error("cannot write " + options.scenario);
+  if (!(std::ofstream(options.scenario) << scenario << std::flush))
+    throw errno_error("cannot write " + options.scenario);
 }
 
 }  // namespace
@@ -43,7 +44,8 @@ void add_status_command(CLI::App& program) {
       ->type_name("FILE")
       ->excludes("--watch");
   command.callback([options] {
-    for (show_status(*options); options->watches; show_status(*options)) std::this_thread::sleep_for(telemetry::kInterval);
+    for (show_status(*options); options->watches; show_status(*options))
+      std::this_thread::sleep_for(telemetry::kInterval);
   });
 }
 

@@ -26,7 +26,7 @@ CallMeter::CallMeter(Core& core, const GroupOptions& options)
   group_ = {.id = id_of(options),
             .rank = job_rank(options.rank),
             .size = static_cast<int>(options.members.size()),
- .has_job_ranks = !job_ranks_.empty()};
+            .has_job_ranks = !job_ranks_.empty()};
   for (int rank = 0; rank < group_.size; ++rank) meter_->name_peer(options.members[rank], job_rank(rank));
   entry_ = meter_->add_group([this] { return describe(); });
 }
@@ -70,7 +70,8 @@ Completion CallMeter::message(int peer, Completion completion) {
 }
 
 void CallMeter::on_withdrawn(uint64_t id) {
-  if (const auto found = std::ranges::find(messages_, id, &Message::id); found != messages_.end()) messages_.erase(found);
+  if (const auto found = std::ranges::find(messages_, id, &Message::id); found != messages_.end())
+    messages_.erase(found);
 }
 
 void CallMeter::on_death(int rank) {

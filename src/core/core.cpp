@@ -167,7 +167,9 @@ class EndpointCore final : public Core {
     context_.events.record(level, kind, {}, [&] { return message; });
   }
 
-  void start_meter() override { context_.meter = std::make_unique<Meter>(context_.clock, context_.settings.queue_budget); }
+  void start_meter() override {
+    context_.meter = std::make_unique<Meter>(context_.clock, context_.settings.queue_budget);
+  }
   Meter* meter() override { return context_.meter.get(); }
   EndpointActivity activity() override { return sample_activity(context_, flows_); }
 

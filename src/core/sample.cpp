@@ -24,8 +24,9 @@ EndpointActivity sample_activity(Context& context, Invitations::Flows& flows) {
   }
   for (const NicStatistics& nic : context.nics.statistics())
     all.nics_down += nic.state == NicState::down || nic.state == NicState::silent ? 1 : 0;
-  all.expects_data = context.inboxes.size() <= kMaxStreamsRead &&
-                     std::ranges::any_of(context.inboxes, [](const auto& inbox) { return inbox.second->expects_data(); });
+  all.expects_data =
+      context.inboxes.size() <= kMaxStreamsRead &&
+      std::ranges::any_of(context.inboxes, [](const auto& inbox) { return inbox.second->expects_data(); });
   return all;
 }
 

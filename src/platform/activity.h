@@ -58,7 +58,7 @@ struct GroupActivity {
   int rank = 0;
   int size = 0;
   bool has_job_ranks = false;  ///< Otherwise they are only the group's own.
-  uint64_t called = 0;  ///< Collectives, with the join as the first.
+  uint64_t called = 0;         ///< Collectives, with the join as the first.
   uint64_t finished = 0;
   Duration collective_wait{};  ///< For how long the oldest unfinished one has been the oldest.
   Duration message_wait{};     ///< The longest that the application has waited for an unfinished send or receive.

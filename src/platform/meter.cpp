@@ -1,5 +1,7 @@
 #include "platform/meter.h"
 
+#include <utility>
+
 #include "base/despite_exceptions.h"
 
 namespace taketurns {

@@ -23,7 +23,8 @@ void OutboundFlow::report_to_meter(bool reads_streams) {
     const FlowControl& control = udp_->control();
     if (control.nic_rate() < kUnknownNicRate) activity.nic_rate = control.nic_rate();
     if (const std::optional<Duration> one_way = control.path().base_one_way())
-      activity.clock_offset = ((*one_way - control.path().min_round_trip() / 2) % kClockPeriod + kClockPeriod) % kClockPeriod;
+      activity.clock_offset =
+          ((*one_way - control.path().min_round_trip() / 2) % kClockPeriod + kClockPeriod) % kClockPeriod;
   }
   if (reads_streams) {
     outboxes_.for_each([&](const Outbox& outbox) {

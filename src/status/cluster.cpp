@@ -5,6 +5,7 @@
 #include <cmath>
 #include <map>
 #include <set>
+#include <utility>
 
 namespace taketurns::status {
 namespace {
@@ -61,7 +62,8 @@ std::vector<double> clock_corrections(const std::vector<Rank>& ranks, Duration n
     const double expected =
         origin_of(*sender.snapshot, *from.endpoint, now) - origin_of(*receiver.snapshot, *to.endpoint, now);
     double step = std::remainder(expected - to_seconds(peer.clock_offset), period);
-    if (std::abs(step) > kMaxClockError) step += period * std::round((sender.written - receiver.written - step) / period);
+    if (std::abs(step) > kMaxClockError)
+      step += period * std::round((sender.written - receiver.written - step) / period);
     steps[from.process].emplace_back(to.process, step);
     steps[to.process].emplace_back(from.process, -step);
   });
@@ -83,7 +85,8 @@ std::vector<double> clock_corrections(const std::vector<Rank>& ranks, Duration n
     std::vector<double> all, fresh;
     for (const size_t rank : reached) {
       all.push_back(corrections[rank]);
-      if (ranks[rank].written > -kStaleAfter && ranks[rank].written < kMaxClockError) fresh.push_back(corrections[rank]);
+      if (ranks[rank].written > -kStaleAfter && ranks[rank].written < kMaxClockError)
+        fresh.push_back(corrections[rank]);
     }
     const double common = quantile(fresh.empty() ? all : fresh, 0.5);
     for (const size_t rank : reached) corrections[rank] -= common;
@@ -146,7 +149,8 @@ void drop_replaced(std::vector<Rank>& ranks) {
     double& last = last_starts.try_emplace(seat(rank), rank.started).first->second;
     last = std::max(last, rank.started);
   }
-  std::erase_if(ranks, [&](const Rank& rank) { return last_starts[seat(rank)] > std::max(rank.written, rank.started); });
+  std::erase_if(ranks,
+                [&](const Rank& rank) { return last_starts[seat(rank)] > std::max(rank.written, rank.started); });
 }
 
 /// Processes form a job if one sends to another, or they share a group. Such sets form one job if a launcher has given
@@ -154,7 +158,8 @@ void drop_replaced(std::vector<Rank>& ranks) {
 std::vector<std::vector<Rank>> sort_into_jobs(std::vector<Rank> ranks) {
   std::ranges::stable_sort(ranks, {}, &Rank::started);
   Partition jobs(ranks.size());
-  each_flow(ranks, [&](const Place& from, const Place& to, const PeerActivity&) { jobs.join(from.process, to.process); });
+  each_flow(ranks,
+            [&](const Place& from, const Place& to, const PeerActivity&) { jobs.join(from.process, to.process); });
   const auto lived_until = [](const Rank& rank) {
     return rank.written + (rank.snapshot->has_ended ? 0 : to_seconds(telemetry::kIdleInterval));
   };

@@ -1,4 +1,5 @@
-// The processes' snapshots, sorted into jobs and put on one clock. Times are seconds from now, so past ones are negative.
+// The processes' snapshots, sorted into jobs and put on one clock. Times are seconds from now, so past ones are
+// negative.
 #pragma once
 
 #include <algorithm>
@@ -44,8 +45,8 @@ struct Rank {
   std::string address;
   double started = 0;
   double written = 0;
-  double sampled = 0;   ///< When its endpoints last reported.
-  double nic_rate = 0;  ///< In bytes a second, or zero if unknown.
+  double sampled = 0;         ///< When its endpoints last reported.
+  double nic_rate = 0;        ///< In bytes a second, or zero if unknown.
   std::vector<Span> sending;  ///< By start. Those of different endpoints may overlap.
   std::vector<Span> waiting;
   std::vector<GroupActivity> groups;

@@ -70,7 +70,8 @@ Series series_of(const Job& job) {
   }
   series.top_rate = weighted_quantile(std::move(rates), kTopQuantile);
   const std::vector<Pause> pauses = long_pauses(busiest);
-  series.period = pauses.size() < 2 ? 1 : (pauses.back().end - pauses.front().end) / static_cast<double>(pauses.size() - 1);
+  series.period =
+      pauses.size() < 2 ? 1 : (pauses.back().end - pauses.front().end) / static_cast<double>(pauses.size() - 1);
   return series;
 }
 
@@ -95,13 +96,15 @@ Relation relate(const Series& a, const Series& b) {
   // On separate links, both would be fast together about as often as chance has it.
   const double fast_by_chance = both * (a_fast / a_sends) * (b_fast / b_sends);
   // The ends of a burst are slow even alone, so touching there shows nothing.
-  const bool overlap_enough = overlaps >= kMinOverlaps && both > 4 * overlaps && both > 0.02 * std::min(a_sends, b_sends);
+  const bool overlap_enough =
+      overlaps >= kMinOverlaps && both > 4 * overlaps && both > 0.02 * std::min(a_sends, b_sends);
   if (overlap_enough) return both_fast < 0.3 * fast_by_chance ? Relation::meet : Relation::none;
   const auto length = static_cast<double>(end - first);
   const double by_chance = a_sends * b_sends / length;
   const double bursts = length * kTick / std::max(a.period, b.period);
   const bool would_have_met = bursts * (a_sends + b_sends) / length > 5;
-  return would_have_met && both < 0.25 * by_chance && both_fast <= 0.3 * fast_by_chance ? Relation::avoid : Relation::none;
+  return would_have_met && both < 0.25 * by_chance && both_fast <= 0.3 * fast_by_chance ? Relation::avoid
+                                                                                        : Relation::none;
 }
 
 Traffic traffic_of(const Series& own, const std::vector<const Series*>& rivals) {
@@ -112,19 +115,23 @@ Traffic traffic_of(const Series& own, const std::vector<const Series*>& rivals) 
   // Only the time for which every running rival's sending is known can be judged.
   size_t end = own.end;
   for (const Series* rival : rivals) {
-    if (static_cast<double>(rival->end) + kStaleAfter / 3 / kTick > static_cast<double>(own.end)) end = std::min(end, rival->end);
+    if (static_cast<double>(rival->end) + kStaleAfter / 3 / kTick > static_cast<double>(own.end))
+      end = std::min(end, rival->end);
   }
   for (size_t at = own.first; at < end; ++at) {
     const Tick& tick = own.ticks[at];
     if (tick.busy <= 0) continue;
-    const auto add = [&tick](Sum& sum, double part) { sum = {sum.busy + part * tick.busy * kTick, sum.bytes + part * tick.bytes}; };
+    const auto add = [&tick](Sum& sum, double part) {
+      sum = {sum.busy + part * tick.busy * kTick, sum.bytes + part * tick.bytes};
+    };
     add(all, 1);
     const bool is_shared = std::ranges::any_of(rivals, [at](const Series* rival) { return rival->ticks[at].busy > 0; });
     is_shared ? add(exposed, 1 - tick.overlapped / tick.busy) : add(alone, 1);
   }
   if (all.bytes <= 0) return {};
   const double window = static_cast<double>(end - own.first) * kTick;
-  const double rate = std::max(alone.bytes > 0.05 * all.bytes ? alone.bytes / alone.busy : own.top_rate, all.bytes / all.busy);
+  const double rate =
+      std::max(alone.bytes > 0.05 * all.bytes ? alone.bytes / alone.busy : own.top_rate, all.bytes / all.busy);
   return {.period = own.period,
           .burst_bytes = all.bytes * own.period / window,
           .sending_part = all.busy / window,
@@ -176,7 +183,8 @@ Sharing find_meetings(const std::vector<Job>& jobs) {
   for (const auto& [a, b] : avoiding) {
     if (rivals[a].empty() && rivals[b].empty()) apart.join(a, b);
   }
-  for (std::vector<size_t>& set : sets_of(apart, jobs.size())) sharing.meetings.push_back({std::move(set), true, false});
+  for (std::vector<size_t>& set : sets_of(apart, jobs.size()))
+    sharing.meetings.push_back({std::move(set), true, false});
   return sharing;
 }
 

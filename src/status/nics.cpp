@@ -62,7 +62,8 @@ class Hosts {
 
   std::string name(size_t host) const {
     const Rank& rank = job_.ranks[host];
-    return printable(fmt::format("{} ({})", rank.snapshot->process.host, rank.address.substr(0, rank.address.rfind(':'))));
+    return printable(
+        fmt::format("{} ({})", rank.snapshot->process.host, rank.address.substr(0, rank.address.rfind(':'))));
   }
 
   std::vector<size_t> ranks_on(const std::vector<size_t>& hosts) const {
@@ -86,7 +87,8 @@ std::vector<size_t> common_ends(const std::vector<Path>& paths) {
   return ends;
 }
 
-Finding blame(const Job& job, const Hosts& hosts, Kind kind, const std::vector<size_t>& ends, const std::string& fault) {
+Finding blame(const Job& job, const Hosts& hosts, Kind kind, const std::vector<size_t>& ends,
+              const std::string& fault) {
   const std::vector<size_t> ranks = hosts.ranks_on(ends);
   if (ends.size() == 1) {
     return {kind, ranks,
@@ -104,7 +106,8 @@ std::optional<Finding> find_lossy(const Job& job, const Hosts& hosts, std::vecto
   std::erase_if(paths, [worst](const Path& path) { return path.lost < worst / 4 * path.bytes; });
   const std::vector<size_t> ends = common_ends(paths);
   if (ends.empty() || ends.size() > most_ends) return std::nullopt;
-  return blame(job, hosts, Kind::lossy_nic, ends, fmt::format("loses {:.1f}% of its packets", 100 * worst / (1 + worst)));
+  return blame(job, hosts, Kind::lossy_nic, ends,
+               fmt::format("loses {:.1f}% of its packets", 100 * worst / (1 + worst)));
 }
 
 std::string rate_text(double bytes_per_second) { return to_string(Rate::bytes_per_second(bytes_per_second)) + "/s"; }
@@ -140,7 +143,8 @@ std::optional<Finding> find_slow(const Job& job, const Hosts& hosts, const std::
   }
   if (median(own) > kMaxRatePart * median(others)) return std::nullopt;
   return blame(job, hosts, Kind::slow_nic, ends,
-               fmt::format("is slow: it carries {}, and the job's others {}", rate_text(median(own)), rate_text(median(others))));
+               fmt::format("is slow: it carries {}, and the job's others {}", rate_text(median(own)),
+                           rate_text(median(others))));
 }
 
 /// A link that has negotiated a low rate says so itself.
@@ -153,8 +157,9 @@ std::optional<Finding> find_stated_slow(const Job& job, const Hosts& hosts, cons
   const auto [least, host] = *rates.begin();
   const double next = std::next(rates.begin())->first;
   if (least > kMaxRatePart * next) return std::nullopt;
-  return blame(job, hosts, Kind::slow_nic, {host},
-               fmt::format("is slow: its rate is {}, and that of the job's others {}", rate_text(least), rate_text(next)));
+  return blame(
+      job, hosts, Kind::slow_nic, {host},
+      fmt::format("is slow: its rate is {}, and that of the job's others {}", rate_text(least), rate_text(next)));
 }
 
 }  // namespace

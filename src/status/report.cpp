@@ -1,9 +1,9 @@
 #include "status/report.h"
 
 #include <fmt/format.h>
+#include <nlohmann/json.hpp>
 
 #include <cmath>
-#include <nlohmann/json.hpp>
 
 namespace taketurns::status {
 namespace {
@@ -36,9 +36,10 @@ std::string describe_job(const Report& report, size_t index) {
   }
   if (!stale.empty()) text += fmt::format("  There is no recent file from {}.\n", name_ranks(job, stale));
   if (traffic.period > 0) {
-    text += fmt::format("  It sends {} every {}, for {:.0f}% of its time, and loses {:.1f}% of its time to other jobs.\n",
-                        to_string(Bytes(1) * std::min(traffic.burst_bytes, 1e18)), time_text(traffic.period),
-                        100 * traffic.sending_part, 100 * traffic.lost_part);
+    text +=
+        fmt::format("  It sends {} every {}, for {:.0f}% of its time, and loses {:.1f}% of its time to other jobs.\n",
+                    to_string(Bytes(1) * std::min(traffic.burst_bytes, 1e18)), time_text(traffic.period),
+                    100 * traffic.sending_part, 100 * traffic.lost_part);
   }
   return text;
 }
@@ -149,7 +150,8 @@ std::string to_json(const Report& report) {
   for (const Meeting& meeting : report.sharing.meetings) {
     Json names;
     for (const size_t job : meeting.jobs) names.push_back(report.jobs[job].name);
-    all["meetings"].push_back({{"jobs", names}, {"take_turns", meeting.takes_turns}, {"is_certain", meeting.is_certain}});
+    all["meetings"].push_back(
+        {{"jobs", names}, {"take_turns", meeting.takes_turns}, {"is_certain", meeting.is_certain}});
   }
   return all.dump(2, ' ', true, Json::error_handler_t::replace) + '\n';
 }

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
+#include <nlohmann/json.hpp>
 
 #include <cmath>
-#include <nlohmann/json.hpp>
 #include <set>
 
 #include "status/report.h"
@@ -10,7 +10,7 @@
 namespace taketurns::status {
 namespace {
 
-constexpr double kIterations = 150;
+constexpr double kIterations = 80;
 constexpr double kMaxDuration = 1800;
 // The scale keeps the simulation to about this many bytes, unless a burst would then have too few packets.
 constexpr double kBytesToPlay = 4e9;
@@ -44,14 +44,17 @@ std::string to_scenario(const Report& report) {
     rates[link] = std::max(rates[link], own.rate_alone);
     duration = std::min(kMaxDuration, std::max(duration, kIterations * own.period));
     bytes_per_second += own.burst_bytes / own.period;
-    greatest_scale = std::min({greatest_scale, own.burst_bytes / kMinScaledBurst, own.rate_alone * 0.04 / kMinScaledBurst});
+    greatest_scale =
+        std::min({greatest_scale, own.burst_bytes / kMinScaledBurst, own.rate_alone * 0.04 / kMinScaledBurst});
     const double compute = std::max(0.0, own.period * (1 - own.lost_part) - own.burst_bytes / own.rate_alone);
     jobs += fmt::format(
         "\n[[job]]\nname = {0}\nworkers = [\"left{1}\", \"right{1}\"]\npattern = \"pairs\"\nnic = \"{2:.3f}Mbit\"\n"
         "compute = \"{3:.3f}ms\"\njitter = \"{4:.3f}ms\"\nburst = \"{5:.0f}B\"\n",
-        scenario_name(report.jobs[job].name, names), link, own.rate_alone * 8e-6, compute * 1e3, compute * 10, own.burst_bytes);
+        scenario_name(report.jobs[job].name, names), link, own.rate_alone * 8e-6, compute * 1e3, compute * 10,
+        own.burst_bytes);
   }
-  if (jobs.empty()) throw Error(ErrorCode::invalid_argument, "no job has used the network in the last minute, so there is no scenario");
+  if (jobs.empty())
+    throw Error(ErrorCode::invalid_argument, "no job has used the network in the last minute, so there is no scenario");
   std::string text = fmt::format(
       "# Written by `taketurns status`. Each job is one flow with the bytes and the rate of all its ranks together.\n"
       "# Jobs that meet, or that send at different times, share a link.\n"
@@ -60,7 +63,8 @@ std::string to_scenario(const Report& report) {
       std::ranges::max(rates) * 8e-6);
   for (size_t link = 0; link < rates.size(); ++link) {
     if (rates[link] > 0)
-      text += fmt::format("  {{ between = [\"left{0}\", \"right{0}\"], rate = \"{1:.3f}Mbit\" }},\n", link, rates[link] * 8e-6);
+      text += fmt::format("  {{ between = [\"left{0}\", \"right{0}\"], rate = \"{1:.3f}Mbit\" }},\n", link,
+                          rates[link] * 8e-6);
   }
   return text + "]\n" + jobs;
 }

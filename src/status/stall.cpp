@@ -31,7 +31,8 @@ double last_end(const std::vector<Span>& spans) {
 
 double wait_of(const Rank& rank) {
   Duration longest{};
-  for (const GroupActivity& group : rank.groups) longest = std::max({longest, group.collective_wait, group.message_wait});
+  for (const GroupActivity& group : rank.groups)
+    longest = std::max({longest, group.collective_wait, group.message_wait});
   return rank.is_running() ? to_seconds(longest) : 0;
 }
 
@@ -55,7 +56,8 @@ std::optional<Standstill> standstill_of_groups(const Job& job) {
     found.since = std::min(found.since, rank.sampled - wait_of(rank));
     found.length = std::max(found.length, wait_of(rank));
     for (const GroupActivity& group : rank.groups) {
-      if (to_seconds(group.message_wait) >= kMinWait && group.message_peer >= 0) awaited_peers.insert(group.message_peer);
+      if (to_seconds(group.message_wait) >= kMinWait && group.message_peer >= 0)
+        awaited_peers.insert(group.message_peer);
       if (to_seconds(group.collective_wait) >= kMinWait)
         awaited_calls[group.id] = std::max(awaited_calls[group.id], group.finished + 1);
     }
@@ -96,17 +98,20 @@ std::optional<Standstill> standstill_of_flows(const Job& job) {
     unread.insert(flow.to);
   }
   found.waiting = ranks_where(job, [&](const Rank& rank, size_t index) {
-    return rank.is_running() && (rank.expects_data || blocked.contains(index)) && rank.sampled >= found.since + kMinWait;
+    return rank.is_running() && (rank.expects_data || blocked.contains(index)) &&
+           rank.sampled >= found.since + kMinWait;
   });
   if (found.waiting.empty() || std::isinf(found.since)) return std::nullopt;
-  for (const size_t index : found.waiting) found.length = std::max(found.length, job.ranks[index].sampled - found.since);
+  for (const size_t index : found.waiting)
+    found.length = std::max(found.length, job.ranks[index].sampled - found.since);
   // A rank has missed the last burst if it sent in the one before, and so stopped when the others did.
   found.behind = ranks_where(job, [&](const Rank&, size_t index) {
     return last_pause && std::abs(last_deliveries[index] - last_pause->start) < last_pause->length() / 2;
   });
   if (!found.behind.empty()) return found;
   found.missed = "has stopped sending and receiving";
-  found.behind = ranks_where(job, [&](const Rank& rank, size_t index) { return unread.contains(index) && !rank.expects_data; });
+  found.behind =
+      ranks_where(job, [&](const Rank& rank, size_t index) { return unread.contains(index) && !rank.expects_data; });
   return found;
 }
 
@@ -116,7 +121,8 @@ std::optional<Finding> find_death(const Job& job) {
   std::set<int> named;
   double last_work = -HUGE_VAL;
   for (const Rank& rank : job.ranks) {
-    last_work = std::max({last_work, last_end(rank.sending), rank.waiting.empty() ? last_work : rank.waiting.back().start});
+    last_work =
+        std::max({last_work, last_end(rank.sending), rank.waiting.empty() ? last_work : rank.waiting.back().start});
     if (rank.failure.empty()) continue;
     if (first_to_fail == nullptr || rank.failed < first_to_fail->failed) first_to_fail = &rank;
     for (const GroupActivity& group : rank.groups) {
@@ -130,10 +136,10 @@ std::optional<Finding> find_death(const Job& job) {
     return named.empty() ? rank.is_stale() : named.contains(rank.number);
   });
   if (dead.empty()) return std::nullopt;
-  return Finding{Kind::dead, dead,
-                 fmt::format("{} died, or stopped answering. The first error, {} ago, was: {}",
-                             capitalized(name_ranks(job, dead)), time_text(-first_to_fail->failed),
-                             printable(first_to_fail->failure))};
+  return Finding{
+      Kind::dead, dead,
+      fmt::format("{} died, or stopped answering. The first error, {} ago, was: {}", capitalized(name_ranks(job, dead)),
+                  time_text(-first_to_fail->failed), printable(first_to_fail->failure))};
 }
 
 /// Ranks that their peers do not hear. If both ends of a cut say so, it is those with the fewest peers left.
@@ -149,7 +155,8 @@ Ranks unheard_ranks(const Job& job, double since) {
   });
   if (!frozen.empty()) return frozen;
   const int most = std::ranges::max(silent);
-  return ranks_where(job, [&](const Rank& rank, size_t index) { return most > 0 && silent[index] == most && rank.is_running(); });
+  return ranks_where(
+      job, [&](const Rank& rank, size_t index) { return most > 0 && silent[index] == most && rank.is_running(); });
 }
 
 std::optional<Finding> explain(const Job& job, const Standstill& still, const Ranks& awaited) {
@@ -171,10 +178,12 @@ std::optional<Finding> explain(const Job& job, const Standstill& still, const Ra
   }
   if (job.ranks[still.waiting.front()].groups.empty()) return std::nullopt;  // It may only be idle.
   if (!still.behind.empty()) {
-    return Finding{Kind::deadlock, still.behind,
-                   fmt::format("{}, since {} wait for each other in different calls.", opening, name_ranks(job, still.behind))};
+    return Finding{
+        Kind::deadlock, still.behind,
+        fmt::format("{}, since {} wait for each other in different calls.", opening, name_ranks(job, still.behind))};
   }
-  return Finding{Kind::stalled, {},
+  return Finding{Kind::stalled,
+                 {},
                  fmt::format("{}. No rank with a status file here is to blame, and those waiting are {}.", opening,
                              name_ranks(job, still.waiting))};
 }

@@ -121,11 +121,13 @@ std::optional<double> usual_delay(const Lateness& lateness) {
   const double low = quantile(samples, 0.15), high = quantile(samples, 0.85);
   double mean = 0, variance = 0;
   for (const double sample : samples) mean += std::min(std::max(sample, low), high) / count;
-  for (const double sample : samples) variance += std::pow(std::min(std::max(sample, low), high) - mean, 2) / (count - 1);
+  for (const double sample : samples)
+    variance += std::pow(std::min(std::max(sample, low), high) - mean, 2) / (count - 1);
   const double standard_error = std::sqrt(variance / count) / 0.7;
   const bool stands_out = quantile(samples, 1 - kMinLatePart) > 0 && mean > kMinScore * standard_error;
   const double delay = mean * count;
-  if (!stands_out || delay < kMinSlowness * lateness.computing || delay < kMinCost * lateness.window) return std::nullopt;
+  if (!stands_out || delay < kMinSlowness * lateness.computing || delay < kMinCost * lateness.window)
+    return std::nullopt;
   return delay;
 }
 

@@ -183,7 +183,7 @@ class Outbox final : public SendStream, public StreamEnd {
   SendQueue queue_;
   BurstAccount burst_;
   bool is_metered_ = false;  // The flow's meter counts it as having data on the way.
-  Cursor resumed_at_;  // This is where it resumed, until it forgets its digests.
+  Cursor resumed_at_;        // This is where it resumed, until it forgets its digests.
   std::optional<Cursor> seek_request_;
   uint64_t crc_bytes_of_request_ = 0;
   // Where the queue ended when the request dropped it. This is cleared once the application has seen the request.

@@ -49,7 +49,9 @@ std::string job_of_pod(Text pod) {
     const size_t dash = pod.rfind('-');
     if (dash != Text::npos && dash > 0 && matches(pod.substr(dash + 1))) pod = pod.substr(0, dash);
   };
-  drop_last_if([](Text part) { return part.size() == 5 && part.find_first_not_of("bcdfghjklmnpqrstvwxz2456789") == Text::npos; });
+  drop_last_if([](Text part) {
+    return part.size() == 5 && part.find_first_not_of("bcdfghjklmnpqrstvwxz2456789") == Text::npos;
+  });
   drop_last_if([](Text part) { return part.find_first_not_of("0123456789") == Text::npos; });
   drop_last_if([](Text part) { return part == "master" || part == "worker" || part == "launcher"; });
   return std::string(pod);

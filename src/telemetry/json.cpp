@@ -1,8 +1,9 @@
 // A snapshot's JSON form. Times are whole microseconds, and rates bits per second.
 #include <fmt/format.h>
+#include <nlohmann/json.hpp>
 
 #include <charconv>
-#include <nlohmann/json.hpp>
+#include <utility>
 
 #include "taketurns/error.h"
 #include "telemetry/snapshot.h"
@@ -168,7 +169,8 @@ struct Decoder {
   }
   void operator()(const Json& json, Hex<uint64_t>& id) const {
     const auto& text = json.get_ref<const std::string&>();
-    require(std::from_chars(text.data(), text.data() + text.size(), id.value, 16).ec == std::errc(), "an id is malformed");
+    require(std::from_chars(text.data(), text.data() + text.size(), id.value, 16).ec == std::errc(),
+            "an id is malformed");
   }
   void operator()(const Json& json, bool& flag) const { json.get_to(flag); }
   void operator()(const Json& json, std::string& text) const { json.get_to(text); }

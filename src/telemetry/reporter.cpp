@@ -96,7 +96,8 @@ class Reporter {
     phase_ = Phase::running;
     // A forked child inherits the handler, which finds the child's own reporter.
     static constinit std::atomic<bool> has_handler = false;
-    if (!has_handler.exchange(true)) std::ignore = std::atexit([] { despite_exceptions([] { per_process<Reporter>().on_exit(); }); });
+    if (!has_handler.exchange(true))
+      std::ignore = std::atexit([] { despite_exceptions([] { per_process<Reporter>().on_exit(); }); });
   }
 
   void run(const StatusFiles& files, const Snapshot& blank) {
@@ -162,7 +163,8 @@ class Reporter {
     } catch (const Error& error) {
       // Through stdio, a log on the same disk could hold the lock that the application needs for its own output.
       const std::string warning = fmt::format(
-          "taketurns: warning: the job goes on without its files in TAKETURNS_STATUS_DIR until they can be written: {:?}\n",
+          "taketurns: warning: the job goes on without its files in TAKETURNS_STATUS_DIR until they can be written: "
+          "{:?}\n",
           std::string_view(error.what()));
       if (!std::exchange(has_warned_, true)) std::ignore = ::write(STDERR_FILENO, warning.data(), warning.size());
       return false;

@@ -20,7 +20,8 @@ struct ProcessIdentity {
   std::string host;
   uint64_t network = 0;  ///< It tells apart the network namespaces of hosts with one name.
   int pid = 0;
-  uint64_t instance = 0;  ///< It is random, since containers reuse pids, and a process may load two copies of this code.
+  uint64_t instance =
+      0;  ///< It is random, since containers reuse pids, and a process may load two copies of this code.
 };
 
 struct Snapshot {

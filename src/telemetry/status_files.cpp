@@ -99,7 +99,8 @@ void StatusFiles::sweep(bool of_all_hosts) const {
     const std::string name = path.stem();
     if (!name.starts_with(of_all_hosts ? kFilePrefix : host_prefix_) || !is_process_name(name)) continue;
     std::error_code error;
-    if (const auto written = fs::last_write_time(path, error); !error && now - written > kKeptFor) ::unlink(path.c_str());
+    if (const auto written = fs::last_write_time(path, error); !error && now - written > kKeptFor)
+      ::unlink(path.c_str());
   }
 }
 

@@ -84,9 +84,9 @@ Duration time_since_sending(const Snapshot& snapshot) {
 std::string to_textfile(const Snapshot& snapshot) {
   const ProcessIdentity& process = snapshot.process;
   // Prometheus keeps the label `job` for the target that it scrapes.
-  const std::string labels =
-      fmt::format("{},{},{},{}", label("training_job", process.job), label("rank", rank_text(rank_of(snapshot))),
-                  label("host", process.host), label("process", fmt::format("{}-{:08x}", process.pid, process.instance)));
+  const std::string labels = fmt::format("{},{},{},{}", label("training_job", process.job),
+                                         label("rank", rank_text(rank_of(snapshot))), label("host", process.host),
+                                         label("process", fmt::format("{}-{:08x}", process.pid, process.instance)));
   std::string text;
   const auto begin_family = [&text](std::string_view name, std::string_view help) {
     text += fmt::format("# HELP taketurns_{0} {1}\n# TYPE taketurns_{0} {2}\n", name, help,
@@ -128,11 +128,15 @@ std::string to_textfile(const Snapshot& snapshot) {
     }
   };
   using Peer = const PeerActivity&;
-  add_for_peers("peer_sent_bytes_total", [](Peer peer) { return peer.total.delivered; }, "Payload delivered to it.");
-  add_for_peers("peer_lost_bytes_total", [](Peer peer) { return peer.total.lost_without_queue; },
-                "Payload lost on the way to it, other than behind a full queue.");
-  add_for_peers("peer_sending_seconds_total", [](Peer peer) { return peer.total.busy; }, "Time with data on its way to it.");
-  add_for_peers("peer_silent", [](Peer peer) { return peer.is_silent; }, "1 while it does not answer.");
+  add_for_peers(
+      "peer_sent_bytes_total", [](Peer peer) { return peer.total.delivered; }, "Payload delivered to it.");
+  add_for_peers(
+      "peer_lost_bytes_total", [](Peer peer) { return peer.total.lost_without_queue; },
+      "Payload lost on the way to it, other than behind a full queue.");
+  add_for_peers(
+      "peer_sending_seconds_total", [](Peer peer) { return peer.total.busy; }, "Time with data on its way to it.");
+  add_for_peers(
+      "peer_silent", [](Peer peer) { return peer.is_silent; }, "1 while it does not answer.");
   return text;
 }
 
