@@ -1,0 +1,42 @@
+# Alerts on the files in TAKETURNS_STATUS_DIR, as node_exporter's textfile collector serves them. See docs/status.md.
+groups:
+  - name: taketurns
+    rules:
+      # A killed process leaves its last file behind, so every alert asks for a fresh one.
+      - record: taketurns:live
+        expr: taketurns_rank_running == 1 and time() - taketurns_rank_written_timestamp_seconds < 90
+      - record: taketurns:waiting:rate2m
+        expr: rate(taketurns_rank_waiting_seconds_total[2m]) and rate(taketurns_rank_collectives_total[2m]) > 0 and taketurns:live
+      - alert: TaketurnsRankHung
+        expr: >-
+          taketurns_rank_current_wait_seconds == 0 and taketurns_rank_collectives_total > 0 and taketurns:live
+          and on (training_job) (taketurns_rank_current_wait_seconds > 15 and taketurns:live)
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.training_job }} waits for rank {{ $labels.rank }} on {{ $labels.host }}, which is stuck in the application."
+      - alert: TaketurnsPeerSilent
+        expr: taketurns_peer_silent == 1 and on (host, process) taketurns:live
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "In {{ $labels.training_job }}, rank {{ $labels.peer_rank }} at {{ $labels.peer }} is frozen, dead or cut off."
+      - alert: TaketurnsStraggler
+        expr: >-
+          (1 - taketurns:waiting:rate2m) - on (training_job) group_left
+          1.06 * quantile by (training_job) (0.25, 1 - taketurns:waiting:rate2m) > 0.005
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.training_job }} usually waits for rank {{ $labels.rank }} on {{ $labels.host }}."
+      - alert: TaketurnsLossyPath
+        expr: rate(taketurns_peer_lost_bytes_total[2m]) / (rate(taketurns_peer_sent_bytes_total[2m]) > 1e4) > 0.003
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The path from {{ $labels.host }} to {{ $labels.peer_host }} loses {{ $value | humanizePercentage }} of its packets."
+      - alert: TaketurnsNicDown
+        expr: taketurns_rank_nics_down > 0 and taketurns:live
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A NIC of {{ $labels.host }} does not work."
