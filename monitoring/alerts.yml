@@ -13,7 +13,7 @@ groups:
           and on (training_job) (taketurns_rank_current_wait_seconds > 15 and taketurns:live)
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.training_job }} waits for rank {{ $labels.rank }} on {{ $labels.host }}, which is stuck in the application."
+          summary: "{{ $labels.training_job }} waits for rank {{ $labels.rank }} on {{ $labels.host }}, which has not made its call."
       - alert: TaketurnsPeerSilent
         expr: taketurns_peer_silent == 1 and on (host, process) taketurns:live
         for: 10s

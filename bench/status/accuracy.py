@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "tests/system/hosts"))
-from conftest import BUILD, PROGRAM, World  # type: ignore
+from conftest import BUILD, PROGRAM, World, succeeds  # type: ignore
 from status_rig import report, shape, shaped_hosts, start_job, status, verdicts  # type: ignore
 
 SECONDS = 25
@@ -77,9 +77,10 @@ def plugin(world: Any, count: int, buckets: int) -> str:
         program = [BUILD / "bench/nccl/nccl_bench", BUILD / "libnccl-net-taketurns.so"]
         return world.spawn(["env", *variables, "NCCL_SOCKET_IFNAME=eth0", *program, *work, "--namespaces", *spaces])
 
+    Path("/run/netns").mkdir(exist_ok=True)  # The benchmark names namespaces from there.
     shared = shaped_hosts(world, 2, "300mbit")[1]
     jobs = [start(shared, f"job{n}") for n in range(count)] + [start(shaped_hosts(world, 2, "300mbit")[1], "twin")]
-    times = [float(job.communicate()[0].split()[0]) for job in jobs]
+    times = [float(succeeds(job).split()[0]) for job in jobs]
     pairs = zip(report(world)["jobs"], times, strict=True)
     return ", ".join(f"{job['name']} {job['lost_fraction']:.1%} (truly {1 - times[-1] / own:.1%})" for job, own in pairs)
 

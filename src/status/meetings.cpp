@@ -170,11 +170,18 @@ Sharing find_meetings(const std::vector<Job>& jobs) {
   }
   Sharing sharing;
   for (size_t job = 0; job < jobs.size(); ++job) sharing.traffic.push_back(traffic_of(series[job], rivals[job]));
+  const auto load_of = [&](size_t job) {
+    const Traffic& own = sharing.traffic[job];
+    return (own.sending_part - own.lost_part) / (1 - own.lost_part);
+  };
   const auto demand = [&](size_t job) { return sharing.traffic[job].sending_part - sharing.traffic[job].lost_part; };
   for (std::vector<size_t>& set : sets_of(meeting, jobs.size())) {
     double lost = 0, by_chance = 0;
     for (const size_t job : set) {
-      lost += sharing.traffic[job].lost_part;
+      // No order avoids the time that an overloaded link costs.
+      double load = load_of(job);
+      for (const Series* rival : rivals[job]) load += load_of(rival - series.data());
+      lost += sharing.traffic[job].lost_part - (1 - 1 / std::max(load, 1.0));
       for (const Series* rival : rivals[job]) by_chance += demand(job) * demand(rival - series.data());
     }
     sharing.meetings.push_back({std::move(set), lost < kTurnsCost * by_chance});

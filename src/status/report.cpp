@@ -62,7 +62,7 @@ std::string draw(const Report& report, const std::vector<size_t>& jobs, const Ti
         return next != rank.sending.begin() && time < std::prev(next)->end;
       });
     };
-    rows.push_back({fmt::format("{:.24}", job.name), is_sending});
+    rows.push_back({fmt::format("{:.24}", job.name), is_sending, report.sharing.traffic[index].shared_part > 0});
   }
   return draw_timeline(rows, to - kPeriodsShown * period, to, style);
 }

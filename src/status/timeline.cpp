@@ -68,7 +68,7 @@ std::string draw_timeline(const std::vector<TimelineRow>& rows, double from, dou
   for (size_t row = 0; row < rows.size(); ++row) {
     text += fmt::format("  {:{}}", rows[row].name, margin - 2);
     for (size_t cell = 0; cell < cells; ++cell) {
-      const Mark sending = senders[cell] > 1 ? Mark::overlapping : Mark::alone;
+      const Mark sending = senders[cell] > 1 && rows[row].shares_link ? Mark::overlapping : Mark::alone;
       text += draw(is_sending[row][cell] ? sending : Mark::computing, style);
     }
     text += '\n';

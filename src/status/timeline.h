@@ -20,6 +20,7 @@ struct TimelineStyle {
 struct TimelineRow {
   std::string name;
   std::function<bool(double seconds)> is_sending;
+  bool shares_link = true;  ///< With the other rows.
 };
 
 /// Draws a line for each row and an axis, between two times in seconds. Time that a row shares with another is marked.

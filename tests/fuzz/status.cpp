@@ -1,4 +1,5 @@
-// Any bytes as status files, with a NUL between them. Each is read or refused, and the report holds no escape character.
+// Any bytes as status files, with a NUL between them. Each is read or refused, and the report holds no escape
+// character.
 #include "status/report.h"
 #include "taketurns/error.h"
 

@@ -1,0 +1,115 @@
+"""`taketurns status` and the status files, on real processes."""
+
+import json
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from conftest import PROGRAM, TRANSFER, succeeds
+from status_rig import becomes, report, shaped_hosts, start_job, status, verdicts
+
+MONITORING = Path(__file__).parents[3] / "monitoring"
+HOSTILE = 'a"}\\\n\x1b[2J/../b'
+
+
+def await_traffic(world, jobs):
+    becomes(lambda: [job["period_seconds"] > 0 for job in report(world)["jobs"]], [True] * jobs)
+
+
+def test_a_frozen_stuck_or_dead_rank_is_named_within_30_seconds(world):
+    _, hosts = shaped_hosts(world, 3, "1gbit")
+    jobs = {name: start_job(world, hosts, name, megabytes=0.5) for name in ("frozen", "stuck", "dead", "ended", "well")}
+    await_traffic(world, len(jobs))
+    jobs["frozen"][0].send_signal(signal.SIGSTOP)
+    (world.folder / "stuck-stuck-1").touch()
+    jobs["dead"][2].kill()
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for rank in jobs["ended"]:
+            rank.send_signal(number)
+    expected = {"frozen": [("silent", 0)], "stuck": [("stuck", 1)], "dead": [("dead", 2)], "ended": [], "well": []}
+    becomes(lambda: verdicts(world), expected, within=30)
+
+
+def test_hostile_names_and_foreign_files_spoil_neither_the_report_nor_the_scenario(world):
+    start_job(world, shaped_hosts(world, 2, "400mbit")[1], HOSTILE)
+    await_traffic(world, 1)
+    whole = next((world.folder / "status").glob("*.json")).read_text()
+    for name, text in {"torn": whole[:200], "foreign": "[1]", "deep": "[" * 100_000}.items():
+        (world.folder / f"status/taketurns-{name}.json").write_text(text)
+    text = status(world, "--scenario", "cluster.toml")
+    assert "\x1b" not in text and "running, 2 processes" in text and text.count("Skipped") == 3
+    succeeds(world.spawn([PROGRAM, "compare", "cluster.toml", "--out", "estimate", "--seeds", "1"]))
+
+
+@pytest.mark.parametrize("options", ["ro", "size=4k"])
+def test_a_read_only_or_full_disk_leaves_the_job_alone(world, options):
+    _, sender, receiver = world.routed(2)
+    sender.run(f"mkdir status; mount -t tmpfs -o {options} none status; cp key status || true")
+    command = [PROGRAM, "send", "--to", "10.0.2.2:9000", *TRANSFER, "--state", "s", "data"]
+    sending = sender.start("env", "TAKETURNS_STATUS_DIR=status", *command)
+    assert any("TAKETURNS_STATUS_DIR" in line for line in sending.stderr)
+    world.delivers(sending, receiver.recv())
+
+
+@pytest.mark.skipif(not shutil.which("prometheus-node-exporter"), reason="needs Prometheus and its node exporter")
+def test_prometheus_accepts_the_files_and_runs_the_rules_and_the_dashboard(world):
+    monitor, hosts = shaped_hosts(world, 3, "1gbit")
+    start_job(world, hosts, HOSTILE)
+    start_job(world, hosts, "stuck")
+    frozen = start_job(world, hosts, "frozen")[2]
+    configuration = {
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(MONITORING / "alerts.yml")],
+        "scrape_configs": [{"job_name": "node", "static_configs": [{"targets": ["127.0.0.1:9100"]}]}],
+    }
+    (world.folder / "prometheus.yml").write_text(json.dumps(configuration))
+    collector = ["--collector.disable-defaults", "--collector.textfile", "--collector.textfile.directory=status"]
+    await_traffic(world, 3)
+    monitor.start("prometheus-node-exporter", *collector)
+    monitor.start("prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb")
+    (world.folder / "stuck-stuck-1").touch()
+    frozen.send_signal(signal.SIGSTOP)
+
+    def query(expression):
+        tool = monitor.start("promtool", "query", "instant", "-o", "json", "http://127.0.0.1:9090", expression)
+        return [each["metric"] for each in json.loads(tool.communicate()[0] or "[]")]
+
+    def alerts():
+        firing = query('ALERTS{alertstate="firing"}')
+        return {(each["alertname"], each["training_job"], each.get("peer_rank", each["rank"])) for each in firing}
+
+    expected = {("TaketurnsRankHung", "stuck", "1"), ("TaketurnsPeerSilent", "frozen", "2")}
+    becomes(lambda: alerts() - {("TaketurnsRankHung", "frozen", "2")}, expected)
+    assert query("node_textfile_scrape_error == 0")
+    assert {each["training_job"] for each in query("taketurns:live")} == {HOSTILE, "stuck", "frozen"}
+    assert len(query('count by (process) ({__name__=~"taketurns_.*"}) < 50')) == 9
+    assert not query("ALERTS{alertname=~'.*(Lossy|Nic).*'}")
+    for panel in json.loads((MONITORING / "dashboard.json").read_text())["panels"]:
+        assert query(panel["targets"][0]["expr"].replace("$training_job", ".*")), panel["title"]
+    for file in (world.folder / "status").glob("*.prom"):
+        subprocess.run(["promtool", "check", "metrics"], input=file.read_bytes(), check=True)
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus")
+def test_the_slow_alerts_fire_for_the_faulty_rank_alone(tmp_path):
+    good_and_bad = {
+        "rank_running": ("1+0", "1+0"),
+        "rank_written_timestamp_seconds": ("0+15", "0+15"),
+        "rank_collectives_total": ("0+30", "0+30"),
+        "rank_waiting_seconds_total": ("0+5", "0+4"),
+        "rank_nics_down": ("0+0", "1+0"),
+        "peer_sent_bytes_total": ("0+1e9", "0+1e9"),
+        "peer_lost_bytes_total": ("0+1e5", "0+1e7"),
+    }
+    series = [
+        {"series": f'taketurns_{name}{{training_job="a",rank="{rank}"}}', "values": values[rank == 2] + "x40"}
+        for name, values in good_and_bad.items()
+        for rank in range(4)
+    ]
+    firing = 'count by (rank) (ALERTS{alertstate="firing"})'
+    check = {"expr": firing, "eval_time": "9m", "exp_samples": [{"labels": '{rank="2"}', "value": 3}]}
+    test = {"interval": "15s", "input_series": series, "promql_expr_test": [check]}
+    (tmp_path / "test.yml").write_text(json.dumps({"rule_files": [str(MONITORING / "alerts.yml")], "tests": [test]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)
