@@ -54,6 +54,7 @@ std::vector<Lateness> lateness_in_groups(const Job& job, double window) {
   for (int slice = 0; slice < kSlices && members.size() > 1 && from < to; ++slice) {
     const double length = (to - from) / kSlices;
     std::vector<double> waits;
+    waits.reserve(members.size());
     for (const size_t index : members)
       waits.push_back(busy_between(job.ranks[index].waiting, from + slice * length, from + (slice + 1) * length));
     // This is the upper median, since half of a job's ranks may be on one slow host.
@@ -138,6 +139,7 @@ std::vector<Pause> long_pauses(const Rank& rank) {
   constexpr double kMinPause = 0.005;
   std::vector<Pause> pauses = pauses_between(rank.sending);
   std::vector<std::pair<double, double>> lengths;
+  lengths.reserve(pauses.size());
   for (const Pause& pause : pauses) lengths.emplace_back(pause.length(), pause.length());
   std::ranges::sort(lengths);
   lengths.resize(lengths.size() - std::min(kRarePauses, lengths.size() / 4));
@@ -151,6 +153,7 @@ std::vector<Finding> find_stragglers(const Job& job) {
   for (const double window : kWindows) {
     const std::vector<Lateness> all = has_groups ? lateness_in_groups(job, window) : lateness_in_flows(job, window);
     std::vector<double> slowness;
+    slowness.reserve(all.size());
     for (const Lateness& each : all) slowness.push_back(usual_delay(each).value_or(0) / std::max(each.computing, 1e-9));
     const double worst = std::ranges::max(slowness);
     if (worst <= 0) continue;

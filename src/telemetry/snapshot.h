@@ -42,7 +42,7 @@ int rank_of(const Snapshot& snapshot);
 
 std::string to_json(const Snapshot& snapshot);
 /// Throws Error(invalid_argument) with the cause.
-Snapshot parse_snapshot(std::string_view json);
+Snapshot parse_snapshot(std::string_view text);
 /// In Prometheus's text format, with fewer than 50 series however many peers there are.
 std::string to_textfile(const Snapshot& snapshot);
 

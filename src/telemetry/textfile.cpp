@@ -35,6 +35,7 @@ std::vector<PeerActivity> notable_peers(const Snapshot& snapshot) {
     }
   }
   std::vector<PeerActivity> peers;
+  peers.reserve(by_endpoint.size());
   for (auto& [id, peer] : by_endpoint) peers.push_back(std::move(peer));
   std::ranges::stable_sort(peers, std::greater(), [](const PeerActivity& peer) {
     return std::tuple(peer.is_silent, peer.total.retransmitted > peer.total.delivered * 0.005, peer.total.delivered);

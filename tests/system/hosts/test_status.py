@@ -67,13 +67,13 @@ def test_prometheus_accepts_the_files_and_runs_the_rules_and_the_dashboard(world
     (world.folder / "prometheus.yml").write_text(json.dumps(configuration))
     collector = ["--collector.disable-defaults", "--collector.textfile", "--collector.textfile.directory=status"]
     await_traffic(world, 3)
-    monitor.start("prometheus-node-exporter", *collector)
-    monitor.start("prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb")
+    monitor.start("prometheus-node-exporter", "--web.listen-address=127.0.0.1:9100", *collector)
+    monitor.start("prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", "--web.listen-address=127.0.0.1:9090")
     (world.folder / "stuck-stuck-1").touch()
     frozen.send_signal(signal.SIGSTOP)
 
     def query(expression):
-        tool = monitor.start("promtool", "query", "instant", "-o", "json", "http://127.0.0.1:9090", expression)
+        tool = monitor.start("env", "-i", "promtool", "query", "instant", "-o", "json", "http://127.0.0.1:9090", expression)
         return [each["metric"] for each in json.loads(tool.communicate()[0] or "[]")]
 
     def alerts():
