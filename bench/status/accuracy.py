@@ -4,7 +4,6 @@ usage: accuracy.py [CASE]...
 """
 
 import csv
-import os
 import statistics
 import subprocess
 import sys
@@ -82,7 +81,9 @@ def plugin(world: Any, count: int, buckets: int) -> str:
     jobs = [start(shared, f"job{n}") for n in range(count)] + [start(shaped_hosts(world, 2, "300mbit")[1], "twin")]
     times = [float(succeeds(job).split()[0]) for job in jobs]
     pairs = zip(report(world)["jobs"], times, strict=True)
-    return ", ".join(f"{job['name']} {job['lost_fraction']:.1%} (truly {1 - times[-1] / own:.1%})" for job, own in pairs)
+    return ", ".join(
+        f"{job['name']} {job['lost_fraction']:.1%} (truly {1 - times[-1] / own:.1%})" for job, own in pairs
+    )
 
 
 CASES: dict[str, Callable[[Any], str]] = {
@@ -105,7 +106,7 @@ def play(name: str) -> None:
     with tempfile.TemporaryDirectory() as folder:
         world = World(Path(folder))
         try:
-            print(f"{name}: {CASES[name](world)}\n{status(world) if os.environ.get('VERBOSE') else ''}", end="", flush=True)
+            print(f"{name}: {CASES[name](world)}", flush=True)
         finally:
             for process in world.processes:
                 process.kill()

@@ -1,4 +1,4 @@
-// A snapshot's Prometheus form. docs/status.md lists the metrics, and monitoring/ uses them.
+// A snapshot's Prometheus form. The rules and the dashboard in monitoring/ use these metrics.
 #include <algorithm>
 #include <map>
 #include <optional>

@@ -68,12 +68,16 @@ def test_prometheus_accepts_the_files_and_runs_the_rules_and_the_dashboard(world
     collector = ["--collector.disable-defaults", "--collector.textfile", "--collector.textfile.directory=status"]
     await_traffic(world, 3)
     monitor.start("prometheus-node-exporter", "--web.listen-address=127.0.0.1:9100", *collector)
-    monitor.start("prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", "--web.listen-address=127.0.0.1:9090")
+    monitor.start(
+        "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", "--web.listen-address=127.0.0.1:9090"
+    )
     (world.folder / "stuck-stuck-1").touch()
     frozen.send_signal(signal.SIGSTOP)
 
     def query(expression):
-        tool = monitor.start("env", "-i", "promtool", "query", "instant", "-o", "json", "http://127.0.0.1:9090", expression)
+        tool = monitor.start(
+            "env", "-i", "promtool", "query", "instant", "-o", "json", "http://127.0.0.1:9090", expression
+        )
         return [each["metric"] for each in json.loads(tool.communicate()[0] or "[]")]
 
     def alerts():
@@ -81,7 +85,7 @@ def test_prometheus_accepts_the_files_and_runs_the_rules_and_the_dashboard(world
         return {(each["alertname"], each["training_job"], each.get("peer_rank", each["rank"])) for each in firing}
 
     expected = {("TaketurnsRankHung", "stuck", "1"), ("TaketurnsPeerSilent", "frozen", "2")}
-    becomes(lambda: alerts() - {("TaketurnsRankHung", "frozen", "2")}, expected)
+    becomes(lambda: alerts() - {("TaketurnsRankHung", "frozen", "2")}, expected, within=60)
     assert query("node_textfile_scrape_error == 0")
     assert {each["training_job"] for each in query("taketurns:live")} == {HOSTILE, "stuck", "frozen"}
     assert len(query('count by (process) ({__name__=~"taketurns_.*"}) < 50')) == 9
