@@ -17,7 +17,7 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "tests/system/hosts"))
 from conftest import BUILD, PROGRAM, World, succeeds  # type: ignore
-from status_rig import report, shape, shaped_hosts, start_job, status, verdicts  # type: ignore
+from status_rig import report, shape, shaped_hosts, start_job, verdicts  # type: ignore
 
 SECONDS = 25
 
@@ -78,7 +78,9 @@ def plugin(world: Any, count: int, buckets: int) -> str:
 
     Path("/run/netns").mkdir(exist_ok=True)  # The benchmark names namespaces from there.
     shared = shaped_hosts(world, 2, "300mbit")[1]
-    jobs = [start(shared, f"job{n}") for n in range(count)] + [start(shaped_hosts(world, 2, "300mbit")[1], "twin")]
+    alone = shaped_hosts(world, 2, "300mbit")[1]
+    time.sleep(2)  # A new link takes up to a second to count as running.
+    jobs = [start(shared, f"job{n}") for n in range(count)] + [start(alone, "twin")]
     times = [float(succeeds(job).split()[0]) for job in jobs]
     pairs = zip(report(world)["jobs"], times, strict=True)
     return ", ".join(

@@ -85,7 +85,7 @@ def test_prometheus_accepts_the_files_and_runs_the_rules_and_the_dashboard(world
         return {(each["alertname"], each["training_job"], each.get("peer_rank", each["rank"])) for each in firing}
 
     expected = {("TaketurnsRankHung", "stuck", "1"), ("TaketurnsPeerSilent", "frozen", "2")}
-    becomes(lambda: alerts() - {("TaketurnsRankHung", "frozen", "2")}, expected, within=60)
+    becomes(lambda: alerts() - {("TaketurnsRankHung", "frozen", "2")}, expected)
     assert query("node_textfile_scrape_error == 0")
     assert {each["training_job"] for each in query("taketurns:live")} == {HOSTILE, "stuck", "frozen"}
     assert len(query('count by (process) ({__name__=~"taketurns_.*"}) < 50')) == 9
