@@ -69,7 +69,10 @@ def test_prometheus_accepts_the_files_and_runs_the_rules_and_the_dashboard(world
     await_traffic(world, 3)
     monitor.start("prometheus-node-exporter", "--web.listen-address=127.0.0.1:9100", *collector)
     monitor.start(
-        "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", "--web.listen-address=127.0.0.1:9090"
+        "prometheus",
+        "--config.file=prometheus.yml",
+        f"--storage.tsdb.path={world.folder}/tsdb",
+        "--web.listen-address=127.0.0.1:9090",
     )
     (world.folder / "stuck-stuck-1").touch()
     frozen.send_signal(signal.SIGSTOP)
