@@ -17,18 +17,23 @@ uint64_t id_of(const GroupOptions& options) {
   return extend_crc(0, std::as_bytes(std::span(text)));
 }
 
+bool is_successor(const GroupOptions& options) { return options.generation.value_or(0) > 0; }
+
 }  // namespace
 
 CallMeter::CallMeter(Core& core, const GroupOptions& options)
-    : core_(core), meter_(options.members.size() > 1 ? core.meter() : nullptr) {
+    : core_(core), meter_(options.members.size() > 1 || is_successor(options) ? core.meter() : nullptr) {
   if (meter_ == nullptr) return;
   job_ranks_ = options.job_ranks;
   group_ = {.id = id_of(options),
             .rank = job_rank(options.rank),
             .size = static_cast<int>(options.members.size()),
-            .has_job_ranks = !job_ranks_.empty()};
-  for (int rank = 0; rank < group_.size; ++rank) meter_->name_peer(options.members[rank], job_rank(rank));
-  entry_ = meter_->add_group([this] { return describe(); });
+            .has_job_ranks = !job_ranks_.empty(),
+            .is_successor = is_successor(options),
+            .opened = core.now()};
+  Meter::Group entry{[this] { return describe(); }};
+  for (int rank = 0; rank < group_.size; ++rank) entry.ranks.emplace_back(options.members[rank], job_rank(rank));
+  entry_ = meter_->add_group(std::move(entry));
 }
 
 CallMeter::~CallMeter() {
@@ -41,17 +46,27 @@ CallMeter::~CallMeter() {
 Completion CallMeter::collective(Completion completion) {
   if (meter_ == nullptr) return completion;
   completion.finish = [this, finish = std::move(completion.finish)](const std::optional<Error>& error, int source) {
-    --unfinished_;
-    oldest_since_ = core_.awake();
-    meter_->waiting().update(core_.now(), -1);
+    end_call();
     if (!error && group_.finished++ > 0) meter_->on_collective();
     note(error);
     finish(error, source);
   };
+  begin_call();
+  return completion;
+}
+
+void CallMeter::begin_call() {
+  if (meter_ == nullptr) return;
   ++group_.called;
   if (unfinished_++ == 0) oldest_since_ = core_.awake();
   meter_->waiting().update(core_.now(), 1);
-  return completion;
+}
+
+void CallMeter::end_call() {
+  if (meter_ == nullptr) return;
+  --unfinished_;
+  oldest_since_ = core_.awake();
+  meter_->waiting().update(core_.now(), -1);
 }
 
 // A receive may be posted long before it is needed, so only the application's own wait counts.

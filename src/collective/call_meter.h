@@ -21,7 +21,11 @@ class CallMeter {
   Completion message(int peer, Completion completion);
   /// The message's completion will never be called.
   void on_withdrawn(uint64_t id);
+  /// These enclose any other call that waits for all ranks.
+  void begin_call();
+  void end_call();
   void on_death(int rank);
+  void on_stopped() { group_.is_over = true; }
 
  private:
   struct Message {

@@ -130,6 +130,7 @@ void Communicator::on_progress_elsewhere(const Progress& progress) {
 void Communicator::change(const ChangeOptions& options, std::function<void(const Succession::Outcome&)> on_outcome) {
   if (refusal_) return on_outcome(*refusal_);
   on_outcome_ = std::move(on_outcome);
+  meter_.begin_call();
   succession_.request(options);
 }
 
@@ -146,7 +147,9 @@ void Communicator::on_outcome(const Succession::Outcome& outcome) {
     leave(error);
   }
   if (succession_.is_bound()) finish_closing();
-  if (on_outcome_) std::exchange(on_outcome_, nullptr)(outcome);
+  if (!on_outcome_) return;
+  meter_.end_call();
+  std::exchange(on_outcome_, nullptr)(outcome);
 }
 
 // The scheduler has no deadline for calls that it has not been given.
@@ -170,6 +173,7 @@ void Communicator::check_held_calls() {
 void Communicator::stop(const Error& error) {
   if (stopped_) return;
   stopped_ = error;
+  meter_.on_stopped();
   held_at_stop_ = scheduler_.closing();
   ids_in_doubt_ = scheduler_.closing_ids();
   callbacks_.on_failure(error);

@@ -58,7 +58,10 @@ struct GroupActivity {
   int rank = 0;
   int size = 0;
   bool has_job_ranks = false;  ///< Otherwise they are only the group's own.
-  uint64_t called = 0;         ///< Collectives, with the join as the first.
+  bool is_successor = false;   ///< It is not the group's first generation.
+  bool is_over = false;        ///< It has failed, been closed, or gone on as its next generation.
+  Time opened;
+  uint64_t called = 0;  ///< Collectives, with the join as the first, and a change of generation as the last.
   uint64_t finished = 0;
   Duration collective_wait{};  ///< For how long the oldest unfinished one has been the oldest.
   Duration message_wait{};     ///< The longest that the application has waited for an unfinished send or receive.

@@ -1,5 +1,6 @@
 #include "platform/meter.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/despite_exceptions.h"
@@ -94,8 +95,7 @@ void Meter::on_flow(Flow& flow, const FlowReading& reading) {
 void Meter::report(Flow& flow, const Address& address, PeerActivity peer) {
   if (peer.endpoint == 0) return;
   Peer& known = peers_[peer.endpoint];
-  const auto named = ranks_.find(address);
-  peer.rank = named != ranks_.end() ? named->second : known.activity.rank;
+  peer.rank = known.activity.rank;
   peer.total = known.activity.total + std::exchange(flow.unreported, {});
   if (peer.clock_offset < Duration()) peer.clock_offset = known.activity.clock_offset;
   if (std::exchange(known.is_current, true)) peer.has_unread |= known.activity.has_unread;
@@ -104,24 +104,54 @@ void Meter::report(Flow& flow, const Address& address, PeerActivity peer) {
   known.reported = clock_.now();
 }
 
-Meter::Groups::iterator Meter::add_group(std::function<GroupActivity()> describe) {
-  return groups_.insert(groups_.end(), std::move(describe));
+Meter::Groups::iterator Meter::add_group(Group group) {
+  std::ranges::sort(group.ranks);
+  // The job has recovered from whatever failed before.
+  if (const GroupActivity activity = group.describe(); activity.is_successor) {
+    last_succession_ = activity.opened;
+    failure_.clear();
+  }
+  return groups_.insert(groups_.end(), std::move(group));
 }
 
 // A closed group still tells which rank this was, and who had died.
 void Meter::remove_group(Groups::iterator group) noexcept {
-  despite_exceptions([&] { closed_groups_.push_back((*group)()); });
+  despite_exceptions([&] { closed_groups_.emplace_back(group->describe()).is_over = true; });
   if (closed_groups_.size() > kMaxClosedGroups) closed_groups_.erase(closed_groups_.begin());
   groups_.erase(group);
 }
 
-void Meter::name_peer(const Address& address, int rank) {
-  if (ranks_.size() >= kMaxNamedPeers) ranks_.clear();
-  ranks_.try_emplace(address, rank);
+std::vector<GroupActivity> Meter::current_groups() const {
+  std::vector<GroupActivity> all;
+  for (const Group& group : groups_) all.push_back(group.describe());
+  for (auto closed = closed_groups_.rbegin(); closed != closed_groups_.rend(); ++closed) {
+    if (std::ranges::count(all, closed->id, &GroupActivity::id) == 0) all.push_back(*closed);
+  }
+  std::erase_if(all, [this](const GroupActivity& group) { return is_superseded(group); });
+  return all;
+}
+
+// The largest group with a peer names it, since a smaller one may know only its own numbers.
+void Meter::name_peers() {
+  std::vector<const Group*> naming;
+  for (const Group& group : groups_) {
+    if (!is_superseded(group.describe())) naming.push_back(&group);
+  }
+  if (naming.empty()) return;
+  std::ranges::stable_sort(naming, std::greater(), [](const Group* group) { return group->ranks.size(); });
+  for (auto& [id, peer] : peers_) {
+    peer.activity.rank = -1;
+    for (const Group* group : naming) {
+      const auto found = std::ranges::lower_bound(group->ranks, std::pair(peer.address, 0));
+      if (found == group->ranks.end() || found->first != peer.address) continue;
+      peer.activity.rank = found->second;
+      break;
+    }
+  }
 }
 
 void Meter::on_failure(const char* message, Time time) noexcept {
-  if (!failure_.empty() && time <= failed_) return;
+  if (time <= last_succession_ || (!failure_.empty() && time <= failed_)) return;
   despite_exceptions([&] { failure_ = message; });
   failed_ = time;
 }
@@ -141,6 +171,7 @@ EndpointActivity Meter::sample() {
   const bool turns = now - window_turned_ >= kHalfWindow;
   if (turns) window_turned_ = now;
   std::erase_if(peers_, [&](const auto& entry) { return now - entry.second.reported > kHistory; });
+  name_peers();
   for (auto& [id, peer] : peers_) {
     if (turns) peer.older = std::exchange(peer.newer, peer.activity.total);
     if (!std::exchange(peer.is_current, false)) peer.activity.is_silent = peer.activity.has_unread = false;
@@ -148,10 +179,7 @@ EndpointActivity Meter::sample() {
     activity.address = to_string(peer.address);
     activity.recent = activity.total - peer.older;
   }
-  for (const auto& describe : groups_) all.groups.push_back(describe());
-  for (auto closed = closed_groups_.rbegin(); closed != closed_groups_.rend(); ++closed) {
-    if (std::ranges::count(all.groups, closed->id, &GroupActivity::id) == 0) all.groups.push_back(*closed);
-  }
+  all.groups = current_groups();
   return all;
 }
 

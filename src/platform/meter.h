@@ -57,7 +57,11 @@ class Meter {
     bool is_overlapped = false;
   };
 
-  using Groups = std::list<std::function<GroupActivity()>>;
+  struct Group {
+    std::function<GroupActivity()> describe;
+    std::vector<std::pair<Address, int>> ranks;
+  };
+  using Groups = std::list<Group>;
 
   Meter(const Clock& clock, Duration queue_budget) : clock_(clock), queue_budget_(queue_budget) {}
 
@@ -65,9 +69,8 @@ class Meter {
   /// Takes over the flow's counts. `peer` gives the rest.
   void report(Flow& flow, const Address& address, PeerActivity peer);
 
-  Groups::iterator add_group(std::function<GroupActivity()> describe);
+  Groups::iterator add_group(Group group);
   void remove_group(Groups::iterator group) noexcept;
-  void name_peer(const Address& address, int rank);
   SegmentLog& waiting() { return waiting_; }
   void on_collective() { ++collectives_; }
   void on_failure(const char* message, Time time) noexcept;
@@ -85,6 +88,10 @@ class Meter {
     TrafficCounts newer;
   };
 
+  bool is_superseded(const GroupActivity& group) const { return group.is_over && group.opened < last_succession_; }
+  std::vector<GroupActivity> current_groups() const;
+  void name_peers();
+
   const Clock& clock_;
   const Duration queue_budget_;
   SegmentLog sending_;
@@ -92,10 +99,10 @@ class Meter {
   TrafficCounts total_;
   uint64_t collectives_ = 0;
   std::map<uint64_t, Peer> peers_;
-  std::map<Address, int> ranks_;
   Time window_turned_;
   Groups groups_;
   std::vector<GroupActivity> closed_groups_;
+  Time last_succession_;  // When a group last went on as its next generation.
   std::string failure_;
   Time failed_;
 };

@@ -105,6 +105,7 @@ void append(std::vector<Span>& spans, const std::vector<Segment>& segments, doub
 void read_endpoints(Rank& rank, double correction, Duration now) {
   rank.written += correction;
   rank.sampled = rank.started += correction;
+  const GroupActivity* main = telemetry::main_group(*rank.snapshot);
   for (const EndpointActivity& endpoint : rank.snapshot->endpoints) {
     const double origin = origin_of(*rank.snapshot, endpoint, now) + correction;
     if (rank.address.empty()) rank.address = endpoint.address;
@@ -112,6 +113,9 @@ void read_endpoints(Rank& rank, double correction, Duration now) {
     append(rank.sending, endpoint.sending, origin);
     append(rank.waiting, endpoint.waiting, origin);
     rank.groups.insert(rank.groups.end(), endpoint.groups.begin(), endpoint.groups.end());
+    for (const GroupActivity& group : endpoint.groups) {
+      if (&group == main && group.is_successor && !group.has_job_ranks) rank.regrouped = origin + seconds(group.opened);
+    }
     rank.expects_data |= endpoint.expects_data && !endpoint.is_closed;
     if (!endpoint.failure.empty() && (rank.failure.empty() || origin + seconds(endpoint.failed) > rank.failed)) {
       rank.failure = endpoint.failure;
@@ -134,6 +138,27 @@ void read_flows(Job& job) {
     job.ranks[to.process].address = peer.address;  // Its own may be a wildcard.
   });
   for (const auto& [ends, flow] : flows) job.flows.push_back(flow);
+}
+
+/// Shrinking or growing renumbers a job, so a number from another generation would name the wrong process.
+void keep_last_generation(std::vector<Rank>& ranks) {
+  const Rank& newest = *std::ranges::max_element(ranks, {}, &Rank::regrouped);
+  const double began = newest.regrouped;
+  if (std::isinf(began)) return;
+  const GroupActivity& last = *telemetry::main_group(*newest.snapshot);
+  const auto is_member = [&last](const Rank& rank) {
+    return std::ranges::count(rank.groups, last.id, &GroupActivity::id) > 0;
+  };
+  // Until every member has said that it is one, any other process may be a member whose file is out of date.
+  if (std::ranges::count_if(ranks, is_member) >= last.size) {
+    std::erase_if(ranks, [&](const Rank& rank) {
+      return !is_member(rank) &&
+             (!rank.is_running() || std::ranges::all_of(rank.groups, &GroupActivity::is_over) || rank.written < began);
+    });
+  }
+  for (Rank& rank : ranks) {
+    if (!is_member(rank)) rank.number = -1;
+  }
 }
 
 /// A process has been replaced if another with its rank, or else its address, has started since it last wrote.
@@ -241,6 +266,7 @@ std::vector<Job> find_jobs(std::span<const Snapshot> snapshots, Duration now) {
   for (std::vector<Rank>& ranks : sort_into_jobs(std::move(all))) {
     const std::vector<double> corrections = clock_corrections(ranks, now);
     for (size_t index = 0; index < ranks.size(); ++index) read_endpoints(ranks[index], corrections[index], now);
+    keep_last_generation(ranks);
     drop_replaced(ranks);
     std::ranges::stable_sort(ranks, {}, &Rank::number);
     std::string name = printable(ranks.front().snapshot->process.job.substr(0, kMaxName));

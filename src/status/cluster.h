@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <span>
 
@@ -50,6 +51,7 @@ struct Rank {
   std::vector<Span> sending;  ///< By start. Those of different endpoints may overlap.
   std::vector<Span> waiting;
   std::vector<GroupActivity> groups;
+  double regrouped = -HUGE_VAL;  ///< When a later generation of its main group gave it a new number.
   bool expects_data = false;
   std::string failure;
   double failed = 0;

@@ -133,7 +133,7 @@ std::optional<Finding> find_death(const Job& job) {
   if (first_to_fail == nullptr || last_work > first_to_fail->failed + 2 * kHungAfter) return std::nullopt;
   const Ranks dead = ranks_where(job, [&](const Rank& rank, size_t) {
     if (rank.written > first_to_fail->failed + kClockSlack || !rank.failure.empty()) return false;
-    return named.empty() ? rank.is_stale() : named.contains(rank.number);
+    return named.empty() || rank.number < 0 ? rank.is_stale() : named.contains(rank.number);
   });
   if (dead.empty()) return std::nullopt;
   return Finding{

@@ -56,6 +56,9 @@ void each_field(Is<GroupActivity> auto& group, const auto& field) {
   field("rank", group.rank);
   field("size", group.size);
   field("has_job_ranks", group.has_job_ranks);
+  field("is_successor", group.is_successor);
+  field("is_over", group.is_over);
+  field("opened", group.opened);
   field("called", group.called);
   field("finished", group.finished);
   field("collective_wait", group.collective_wait);

@@ -1,6 +1,7 @@
 #include "telemetry/snapshot.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace taketurns::telemetry {
 
@@ -17,18 +18,23 @@ void add_counters(EndpointActivity& sum, const EndpointActivity& part) {
   sum.nics_down = std::max(sum.nics_down, part.nics_down);
 }
 
-// A whole job's group comes before the launcher, whose variables all the children of one task inherit.
-int rank_of(const Snapshot& snapshot) {
-  int rank = snapshot.process.rank;
-  int largest = 0;
+const GroupActivity* main_group(const Snapshot& snapshot) {
+  const GroupActivity* main = nullptr;
+  std::tuple<bool, int, Time> best;
   for (const EndpointActivity& endpoint : snapshot.endpoints) {
     for (const GroupActivity& group : endpoint.groups) {
-      if (group.size <= largest || (!group.has_job_ranks && group.size < snapshot.process.launched)) continue;
-      largest = group.size;
-      rank = group.rank;
+      const bool numbers_the_job = group.has_job_ranks || group.is_successor || group.size >= snapshot.process.launched;
+      const std::tuple merit(!endpoint.is_closed, group.size, group.opened);
+      if (numbers_the_job && merit > best) std::tie(main, best) = std::pair(&group, merit);
     }
   }
-  return rank;
+  return main;
+}
+
+// A group comes before the launcher, whose variables all the children of one task inherit.
+int rank_of(const Snapshot& snapshot) {
+  const GroupActivity* group = main_group(snapshot);
+  return group != nullptr ? group->rank : snapshot.process.rank;
 }
 
 }  // namespace taketurns::telemetry

@@ -37,7 +37,9 @@ struct Snapshot {
 
 /// Adds the counters, and takes the worse of each gauge.
 void add_counters(EndpointActivity& sum, const EndpointActivity& part);
-/// The one in its largest group that spans the job, or else the launcher's. Negative if there is neither.
+/// The largest and latest of its groups whose ranks are the job's own, or null. Open endpoints come first.
+const GroupActivity* main_group(const Snapshot& snapshot);
+/// The one in its main group, or else the launcher's. Negative if there is neither.
 int rank_of(const Snapshot& snapshot);
 
 std::string to_json(const Snapshot& snapshot);

@@ -18,16 +18,19 @@ def shaped_hosts(world, count, rate):
     return router, hosts
 
 
+def start_rank(host, job, rank, address, members, *numbers):
+    variables = [f"TAKETURNS_JOB={job}", f"RANK={rank}", f"WORLD_SIZE={len(members)}", "TAKETURNS_STATUS_DIR=status"]
+    script = __file__.replace("status_rig", "status_rank")
+    return host.start("env", *variables, "/usr/bin/python3", script, *map(str, numbers), address, *members)
+
+
 def start_job(world, hosts, name, compute=0.2, megabytes=2, jitter=0.01, slow=None):
     """Starts a rank on each host. The rank `slow` computes for a tenth longer."""
     members = [f"10.0.{number + 1}.2:{9000 + len(world.processes)}" for number in range(len(hosts))]
-    ranks = []
-    for rank, host in enumerate(hosts):
-        variables = [f"TAKETURNS_JOB={name}", f"RANK={rank}", "TAKETURNS_STATUS_DIR=status"]
-        numbers = map(str, [compute * (1.1 if rank == slow else 1), jitter, megabytes])
-        script = __file__.replace("status_rig", "status_rank")
-        ranks.append(host.start("env", *variables, "/usr/bin/python3", script, *numbers, *members))
-    return ranks
+    return [
+        start_rank(host, name, rank, members[rank], members, compute * (1.1 if rank == slow else 1), jitter, megabytes)
+        for rank, host in enumerate(hosts)
+    ]
 
 
 def status(world, *options):

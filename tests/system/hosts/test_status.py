@@ -1,6 +1,7 @@
 """`taketurns status` and the status files, on real processes."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from conftest import PROGRAM, TRANSFER, succeeds
-from status_rig import becomes, report, shaped_hosts, start_job, status, verdicts
+from status_rig import becomes, report, shaped_hosts, start_job, start_rank, status, verdicts
 
 MONITORING = Path(__file__).parents[3] / "monitoring"
 HOSTILE = 'a"}\\\n\x1b[2J/../b'
@@ -30,6 +31,28 @@ def test_a_frozen_stuck_or_dead_rank_is_named_within_30_seconds(world):
             rank.send_signal(number)
     expected = {"frozen": [("silent", 0)], "stuck": [("stuck", 1)], "dead": [("dead", 2)], "ended": [], "well": []}
     becomes(lambda: verdicts(world), expected, within=30)
+
+
+def test_ranks_have_their_new_numbers_after_a_job_shrinks_and_grows(world):
+    _, hosts = shaped_hosts(world, 4, "1gbit")
+    ranks = start_job(world, hosts, "elastic", megabytes=0.5)
+    await_traffic(world, 1)
+
+    def summary():
+        return [(job["state"], job["processes"]) for job in report(world)["jobs"]]
+
+    def peers():
+        texts = [file.read_text() for file in (world.folder / "status").glob("*.prom") if file != dead_file]
+        return set(re.findall(r'peer_rank="(\d)",peer_host="10.0.(\d)', "".join(texts)))
+
+    (dead_file,) = (file for file in (world.folder / "status").glob("*.prom") if ',rank="0"' in file.read_text())
+    ranks[0].kill()
+    becomes(summary, [("running", 3)])
+    start_rank(hosts[0], "elastic", 0, "10.0.1.2:8999", [ranks[1].args[-1]], 0.2, 0.01, 0.5)
+    becomes(summary, [("running", 4)])
+    (world.folder / "stuck-elastic-2").touch()
+    becomes(lambda: verdicts(world), {"elastic": [("stuck", 1)]}, within=30)
+    assert peers() == {("0", "2"), ("1", "3"), ("2", "4"), ("3", "1")}
 
 
 def test_hostile_names_and_foreign_files_spoil_neither_the_report_nor_the_scenario(world):

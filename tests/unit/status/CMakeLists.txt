@@ -1,0 +1,1 @@
+taketurns_test(status taketurns_status)

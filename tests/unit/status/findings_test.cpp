@@ -1,0 +1,151 @@
+#include <gtest/gtest.h>
+
+#include "modelled_job.h"
+
+namespace taketurns::status {
+namespace {
+
+GroupActivity& group(Snapshot& file) { return file.endpoints[0].groups[0]; }
+PeerActivity& peer(Snapshot& file) { return file.endpoints[0].peers[0]; }
+
+void wait_in_next_call(Snapshot& file, Duration wait) {
+  ++group(file).called;
+  group(file).collective_wait = wait;
+}
+
+std::vector<Snapshot> waiting_for_rank_2(Duration wait) {
+  std::vector<Snapshot> files = ModelledJob{.stopped_for = wait}.files();
+  for (const int rank : {0, 1, 3}) wait_in_next_call(files[rank], wait);
+  return files;
+}
+
+/// Rank 0 died a minute ago, and the others went on.
+std::vector<Snapshot> shrunk(const ModelledJob& job) {
+  std::vector<Snapshot> files = job.files();
+  age(files[0], 60s);
+  for (int rank = 1; rank < job.size; ++rank)
+    group(files[rank]) = {
+        .id = 7, .rank = rank - 1, .size = job.size - 1, .is_successor = true, .opened = kSampled - 58s};
+  return files;
+}
+
+TEST(Stragglers, ARankThatIsATenthSlowIsNamedAndAHealthyOneNever) {
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    for (const int size : {2, 3, 32}) {
+      for (const double jitter : {0.001, 0.03, 0.1}) {
+        SCOPED_TRACE(fmt::format("seed {}, {} ranks, jitter {}", seed, size, jitter));
+        ModelledJob job{.size = size, .jitter = jitter, .seed = seed};
+        EXPECT_EQ(verdict(job.files()), "");
+        job.slow_rank = static_cast<int>(seed) % size;
+        EXPECT_EQ(verdict(job.files()), fmt::format("straggler: rank {0} on h{0}", job.slow_rank));
+      }
+    }
+  }
+}
+
+TEST(Stalls, AShortWaitIsShownAndIsNoFault) {
+  std::vector<Snapshot> files = waiting_for_rank_2(5s);
+  EXPECT_EQ(verdict(files), "");
+  EXPECT_EQ(read(files).stalls[0].awaited, std::vector<size_t>{2});
+}
+
+TEST(Stalls, TheRankThatHasNotCalledIsStuck) { EXPECT_EQ(verdict(waiting_for_rank_2(16s)), "stuck: rank 2 on h2"); }
+
+TEST(Stalls, ARankWhoseFileStoppedWithTheJobIsSilent) {
+  std::vector<Snapshot> files = waiting_for_rank_2(16s);
+  age(files[2], 17s);
+  EXPECT_EQ(verdict(files), "silent: rank 2 on h2");
+}
+
+TEST(Stalls, ARankWithOnlyABadDiskIsNotBlamed) {
+  std::vector<Snapshot> healthy = ModelledJob().files(), hung = waiting_for_rank_2(16s);
+  age(healthy[1], 90s);
+  EXPECT_EQ(verdict(healthy), "");
+  hung[1] = healthy[1];
+  group(hung[1]).called = group(hung[1]).finished = 3;
+  EXPECT_EQ(verdict(hung), "stuck: rank 2 on h2");
+}
+
+TEST(Stalls, RanksInDifferentGroupsCallsAreDeadlocked) {
+  std::vector<Snapshot> files = ModelledJob{.size = 2, .stopped_for = 20s}.files();
+  for (Snapshot& file : files) file.endpoints[0].groups.push_back({.id = 7, .rank = group(file).rank, .size = 2});
+  std::ranges::reverse(files[1].endpoints[0].groups);
+  for (Snapshot& file : files) wait_in_next_call(file, 20s);
+  EXPECT_EQ(verdict(files), "deadlock: ranks 0 and 1 on h0 and h1");
+}
+
+TEST(Generations, AJobThatHasShrunkIsHealthy) {
+  std::vector<Snapshot> files = shrunk({});
+  EXPECT_EQ(verdict(files), "");
+  EXPECT_EQ(read(files).jobs.at(0).ranks.size(), 3);
+}
+
+TEST(Generations, RanksAreNamedByTheirNewNumbers) {
+  EXPECT_EQ(verdict(shrunk({.slow_rank = 1})), "straggler: rank 0 on h1");
+  std::vector<Snapshot> files = shrunk({.stopped_for = 20s});
+  group(files[2]).message_wait = 20s;
+  group(files[2]).message_peer = 0;
+  EXPECT_EQ(verdict(files), "stuck: rank 0 on h1");
+}
+
+TEST(Generations, ASecondDeathIsNotBlamedOnTheFirstHolderOfItsNumber) {
+  std::vector<Snapshot> files = shrunk({.stopped_for = 5s});
+  age(files[1], 6s);
+  for (const int rank : {2, 3}) {
+    group(files[rank]).dead = {0};
+    files[rank].endpoints[0].failure = "rank 0 has died";
+    files[rank].endpoints[0].failed = kSampled - 4s;
+  }
+  EXPECT_EQ(verdict(files), "dead: rank 0 on h1");
+}
+
+TEST(Generations, TheMeterForgetsTheLastOnesNumbersAndFailure) {
+  const Clock clock(kSampled);
+  Meter meter(clock, 1ms);
+  const Address address = Address::resolve("10.0.0.1:1");
+  Meter::Flow flow;
+  meter.report(flow, address, {.endpoint = 1});
+  meter.add_group({[] { return GroupActivity{.size = 3, .is_over = true}; }, {{address, 2}}});
+  meter.on_failure("rank 0 has died", kSampled - 2s);
+  EXPECT_EQ(meter.sample().peers.at(0).rank, 2);
+  meter.add_group(
+      {[] { return GroupActivity{.size = 2, .is_successor = true, .opened = kSampled - 1s}; }, {{address, 1}}});
+  meter.on_failure("a stream to rank 0 failed", kSampled - 2s);
+  const EndpointActivity sample = meter.sample();
+  EXPECT_EQ(sample.peers.at(0).rank, 1);
+  ASSERT_EQ(sample.groups.size(), 1);
+  EXPECT_EQ(sample.groups[0].size, 2);
+  EXPECT_EQ(sample.failure, "");
+}
+
+TEST(Nics, TheHostOnEveryBadPathIsNamed) {
+  std::vector<Snapshot> slow = ModelledJob().files(), lossy = slow;
+  for (const int sender : {0, 1}) {
+    peer(slow[sender]).recent.busy *= 2;
+    peer(lossy[sender]).recent.lost_without_queue = Bytes(1'000'000);
+  }
+  EXPECT_EQ(verdict(slow), "slow_nic: rank 1 on h1");
+  EXPECT_EQ(verdict(lossy), "lossy_nic: rank 1 on h1");
+}
+
+TEST(Nics, LossOnEveryPathIsNoHostsFault) {
+  std::vector<Snapshot> files = ModelledJob().files();
+  for (Snapshot& file : files) peer(file).recent.lost_without_queue = Bytes(1'000'000);
+  EXPECT_EQ(verdict(files), "");
+}
+
+TEST(Textfile, AThousandPeersGiveFewSeriesAndTheSilentOneIsAmongThem) {
+  Snapshot file = ModelledJob().files()[0];
+  for (int rank = 2; rank < 1000; ++rank) {
+    file.endpoints[0].peers.push_back({.endpoint = static_cast<uint64_t>(rank),
+                                       .address = fmt::format("10.0.0.1:{}", rank),
+                                       .rank = rank,
+                                       .is_silent = rank == 777});
+  }
+  const std::string text = telemetry::to_textfile(file);
+  EXPECT_EQ(std::ranges::count(text, '{'), 41);
+  EXPECT_NE(text.find("peer_rank=\"777\""), std::string::npos);
+}
+
+}  // namespace
+}  // namespace taketurns::status

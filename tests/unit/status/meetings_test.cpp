@@ -1,0 +1,86 @@
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "modelled_job.h"
+
+namespace taketurns::status {
+namespace {
+
+constexpr Duration kStep = 500us;
+constexpr Duration kPlayed = 30s;
+constexpr double kBytesInAStep = 60'000;
+
+/// A job that gets an equal share of its link.
+struct Sender {
+  int link;
+  double compute;
+  double burst;  // The seconds that it takes alone.
+  double left = 0;
+  Time next_burst = kSampled - kPlayed;
+  double lost_part = 0;
+  SegmentLog log{};
+};
+
+std::vector<Snapshot> play(std::vector<Sender>& jobs, unsigned seed) {
+  std::mt19937 random(seed);
+  std::normal_distribution<double> noise(1, 0.15);
+  for (Time now = kSampled - kPlayed; now < kSampled; now += kStep) {
+    std::map<int, int> senders;
+    for (Sender& job : jobs) {
+      if (job.left <= 0 && now >= job.next_burst) {
+        job.left = job.burst;
+        job.log.update(now, 1);
+      }
+      senders[job.link] += job.left > 0 ? 1 : 0;
+    }
+    for (Sender& job : jobs) {
+      if (job.left <= 0) continue;
+      const double share = 1.0 / senders[job.link];
+      job.left -= share * to_seconds(kStep);
+      job.lost_part += (1 - share) * to_seconds(kStep) / to_seconds(kPlayed);
+      job.log.update(now + kStep, job.left > 0 ? 0 : -1, Bytes(1) * (share * kBytesInAStep));
+      if (job.left <= 0) job.next_burst = now + from_seconds(job.compute * noise(random));
+    }
+  }
+  std::vector<Snapshot> files;
+  for (Sender& job : jobs) {
+    files.push_back(ModelledJob{.name = std::to_string(files.size()), .size = 1}.files()[0]);
+    files.back().endpoints[0].sending = job.log.recent(kSampled);
+  }
+  return files;
+}
+
+TEST(Meetings, JobsOnOneLinkMeetAndTheirLostTimeIsWithinAFifth) {
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    std::vector<Sender> jobs{{0, 0.2, 0.05}, {0, 0.33, 0.1},  {0, 0.5, 0.2},
+                             {1, 0.2, 0.06}, {1, 0.27, 0.08}, {2, 0.2, 0.1}};
+    std::vector<Snapshot> files = play(jobs, seed);
+    const Sharing sharing = read(files).sharing;
+    ASSERT_EQ(sharing.meetings.size(), 2);
+    EXPECT_EQ(sharing.meetings[0].jobs, (std::vector<size_t>{0, 1, 2}));
+    EXPECT_EQ(sharing.meetings[1].jobs, (std::vector<size_t>{3, 4}));
+    EXPECT_FALSE(sharing.meetings[0].takes_turns);
+    for (size_t job = 0; job < jobs.size(); ++job)
+      EXPECT_NEAR(sharing.traffic[job].lost_part, jobs[job].lost_part, jobs[job].lost_part / 5) << job;
+  }
+}
+
+TEST(Meetings, JobsThatNeverSendTogetherMayBeTakingTurns) {
+  std::vector<Snapshot> files;
+  for (const Duration offset : {0ms, 100ms}) {
+    files.push_back(ModelledJob{.name = std::to_string(files.size()), .size = 1}.files()[0]);
+    for (Time start = kSampled - kPlayed + offset; start < kSampled; start += 200ms)
+      files.back().endpoints[0].sending.push_back({start, start + 90ms, 90ms, Bytes(1'000'000)});
+  }
+  const Sharing sharing = read(files).sharing;
+  ASSERT_EQ(sharing.meetings.size(), 1);
+  EXPECT_TRUE(sharing.meetings[0].takes_turns);
+  EXPECT_FALSE(sharing.meetings[0].is_certain);
+  EXPECT_EQ(sharing.traffic[0].lost_part, 0);
+  EXPECT_NEAR(sharing.traffic[0].period, 0.2, 0.001);
+}
+
+}  // namespace
+}  // namespace taketurns::status
