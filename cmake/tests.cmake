@@ -8,7 +8,7 @@ list(TRANSFORM test_folders PREPEND ${PROJECT_SOURCE_DIR}/)
 set(own_network ${PROJECT_SOURCE_DIR}/tests/support/own-network)
 
 # These and all of tests/sim wait for no real clock, so they bear a busy machine. They get the label virtual-time.
-set(clockless_tests audit base baselines burst_learner central control figures lab layout scenario sim)
+set(clockless_tests audit base baselines burst_learner central control figures lab layout scenario sim status)
 # The thread sanitizer has nothing to find in the tests of parts that start no thread.
 set(threaded_tests shared_memory runtime collective capi nccl transfer)
 # These play many seeds, which takes minutes under a sanitizer. Their neighbours run the same code.

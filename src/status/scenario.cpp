@@ -20,7 +20,7 @@ constexpr double kMinScaledBurst = 500e3;
 std::string scenario_name(std::string name, std::set<std::string>& taken) {
   name = fmt::format("{:.40}", name);
   std::ranges::replace(name, '/', '_');
-  if (name.empty() || name.find_first_of("=+-@") == 0) name.insert(0, "_");
+  if (name.empty() || name.find_first_of("=+-@") == 0) name.insert(name.begin(), '_');
   while (!taken.insert(name).second) name += '_';
   return nlohmann::json(name).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }

@@ -198,6 +198,11 @@ Stall find_stall(const Job& job) {
   Stall stall{.awaited = still->behind, .waited = -still->since};
   // A rank that waits in another call is not the end of the chain.
   std::erase_if(stall.awaited, [&](size_t index) { return wait_of(job.ranks[index]) >= kMinWait; });
+  // A file that went stale long before shows nothing of the calls since, so a better suspect comes first.
+  const auto is_unknown = [&](size_t index) {
+    return job.ranks[index].is_stale() && job.ranks[index].written < still->since - kStaleAfter;
+  };
+  if (!std::ranges::all_of(stall.awaited, is_unknown)) std::erase_if(stall.awaited, is_unknown);
   // One that goes on working with others is awaited by a spare thread or a spare rank, which holds nothing up.
   const auto is_working = [&](size_t index) {
     const Rank& rank = job.ranks[index];

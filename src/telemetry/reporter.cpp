@@ -101,7 +101,7 @@ class Reporter {
   }
 
   void run(const StatusFiles& files, const Snapshot& blank) {
-    std::optional<Time> sweep_at = SteadyClock::now() + kSweepAfter;
+    Time sweep_at = SteadyClock::now() + kSweepAfter;
     std::unique_lock lock(mutex_);
     while (phase_ != Phase::finished) {
       const Time began = SteadyClock::now();
@@ -115,8 +115,8 @@ class Reporter {
         Snapshot snapshot = take_snapshot(blank, lock);
         snapshot.has_ended = has_ended;
         is_written = write(files, snapshot);
-        if (sweep_at && began > *sweep_at && !has_ended) {
-          sweep_at.reset();
+        if (began > sweep_at && !has_ended) {
+          sweep_at = kNever;
           files.sweep(rank_of(snapshot) <= 0);
         }
       });

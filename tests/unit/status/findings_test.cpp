@@ -102,7 +102,7 @@ TEST(Generations, ASecondDeathIsNotBlamedOnTheFirstHolderOfItsNumber) {
 TEST(Generations, TheMeterForgetsTheLastOnesNumbersAndFailure) {
   const Clock clock(kSampled);
   Meter meter(clock, 1ms);
-  const Address address = Address::resolve("10.0.0.1:1");
+  const Address address{.port = 1};
   Meter::Flow flow;
   meter.report(flow, address, {.endpoint = 1});
   meter.add_group({[] { return GroupActivity{.size = 3, .is_over = true}; }, {{address, 2}}});
