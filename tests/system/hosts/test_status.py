@@ -1,6 +1,7 @@
 """`taketurns status` and the status files, on real processes."""
 
 import json
+import os
 import re
 import shutil
 import signal
@@ -74,6 +75,17 @@ def test_a_read_only_or_full_disk_leaves_the_job_alone(world, options):
     sending = sender.start("env", "TAKETURNS_STATUS_DIR=status", *command)
     assert any("TAKETURNS_STATUS_DIR" in line for line in sending.stderr)
     world.delivers(sending, receiver.recv())
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs FUSE")
+def test_a_hung_disk_holds_up_neither_the_job_nor_its_exit(world):
+    _, sender, receiver = world.routed(2)
+    with open("/dev/fuse", "r+b", buffering=0) as server:  # Nothing reads it, so every call on the folder hangs.
+        mount = "mkdir status; mount -i -t fuse -o fd=0,rootmode=40000,user_id=0,group_id=0 none status"
+        succeeds(sender.start("sh", "-ec", mount, stdin=server))
+        assert sender.start("timeout", "-s", "KILL", "0.5", "ls", "status").wait() == -signal.SIGKILL
+        command = [PROGRAM, "send", "--to", "10.0.2.2:9000", *TRANSFER, "--state", "s", "data"]
+        world.delivers(sender.start("env", "TAKETURNS_STATUS_DIR=status", *command), receiver.recv())
 
 
 @pytest.mark.skipif(not shutil.which("prometheus-node-exporter"), reason="needs Prometheus and its node exporter")
