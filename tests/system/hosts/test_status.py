@@ -83,7 +83,7 @@ def test_a_hung_disk_holds_up_neither_the_job_nor_its_exit(world):
     with open("/dev/fuse", "r+b", buffering=0) as server:  # Nothing reads it, so every call on the folder hangs.
         mount = "mkdir status; mount -i -t fuse -o fd=0,rootmode=40000,user_id=0,group_id=0 none status"
         succeeds(sender.start("sh", "-ec", mount, stdin=server))
-        assert sender.start("timeout", "-s", "KILL", "0.5", "ls", "status").wait() == -signal.SIGKILL
+        assert sender.start("timeout", "-s", "KILL", "0.5", "ls", world.folder / "status").wait() == -signal.SIGKILL
         command = [PROGRAM, "send", "--to", "10.0.2.2:9000", *TRANSFER, "--state", "s", "data"]
         world.delivers(sender.start("env", "TAKETURNS_STATUS_DIR=status", *command), receiver.recv())
 
@@ -128,8 +128,10 @@ def test_prometheus_accepts_the_files_and_runs_the_rules_and_the_dashboard(world
     assert {each["training_job"] for each in query("taketurns:live")} == {HOSTILE, "stuck", "frozen"}
     assert len(query('count by (process) ({__name__=~"taketurns_.*"}) < 50')) == 9
     assert not query("ALERTS{alertname=~'.*(Lossy|Nic).*'}")
-    for panel in json.loads((MONITORING / "dashboard.json").read_text())["panels"]:
-        assert query(panel["targets"][0]["expr"].replace("$training_job", ".*")), panel["title"]
+    dashboard = json.loads((MONITORING / "dashboard.json").read_text())
+    every_job = dashboard["templating"]["list"][-1]["allValue"]
+    for panel in dashboard["panels"]:
+        assert query(panel["targets"][0]["expr"].replace("$training_job", every_job)), panel["title"]
     for file in (world.folder / "status").glob("*.prom"):
         subprocess.run(["promtool", "check", "metrics"], input=file.read_bytes(), check=True)
 
