@@ -5,3 +5,31 @@
 One machine cannot answer it. With `bench/collective/spread_group` in 128 namespaces on 12 cores, every answer was right, but the join took 7.7 s, a 4 MB all-reduce 3.7 s, and
 going on after a cut link 14.8 s. With 16 namespaces the last took 0.5 s. At 85 ranks for each core these times may only measure the queue for a core, or they may hide work that grows
 with the group. The question names the number of machines. Each gets 2 cores, the fewest that leave one for its tunnels.
+
+## The answer: it joins and goes on, but large sums are far from the limit
+
+Commit 656c7d33 ran on 128 virtual machines, with 8 ranks on each and no settings but a `silence` of 5 s. Their tunnels had an MTU of 9,000 and a round trip of at least 2 ms. The driver
+stated 10 Gbit/s, where TCP carried 0.6 to 0.8 on the median machine and about 0.13 on the slowest. Processors differed between machines, and a tenth of the first one's time was stolen. Every sum was checked on every rank, and none was wrong.
+
+**Joining,** with a first barrier, took 1.8, 2.0 and 2.4 s on the quickest rank of three runs, and 2.2, 2.8 and 6.2 s on the slowest. That includes its wait for the others to start.
+
+**Reducing.** Cells give the slowest rank's time for each of five calls in a row, in seconds. The limit is the slowest machine's time in `bench/collective/tcp_ring.py`, which only moves the bytes.
+
+| Size | Taketurns | `fair` | Limit |
+| --- | --- | --- | --- |
+| 4 KB | 0.17, 0.17, 0.20, 0.41, 0.14 | 0.08, 0.16, 0.11, 0.19, 0.13 | |
+| 4 MB | 2.3, 1.4, 1.2, 0.8, 1.2; and in another run 4.3, 2.1, 0.9, 1.2, 0.8 | 2.5, 1.3, 0.8, 0.6, 1.0 | 0.46 to 0.68 |
+| 25 MB | 26.2, 15.0, 12.6, 12.2, 6.3 | 45.2, 14.3, 14.3, 8.2, 6.0 | 2.7 to 3.8 |
+
+Turn-taking is not the cause, since `fair` is as slow. The calls speed up as they go, which points at how flows open. At 25 MB a row has 64 hosts, and on such a path each sends straight to the
+63 others, believing a rate over ten times the true one. No trace was taken, so this is a guess.
+
+**Losing a machine** during back-to-back sums of 4 MB, three times in one run. Times are the slowest rank's.
+
+| The machine was | From the failed sum's start to its error | From the error to the next generation's first sum |
+| --- | --- | --- |
+| destroyed | 5.8 s | 2.5 s |
+| frozen | 5.5 s | 1.6 s |
+| cut off, with rank 0 on it | 5.0 s | 2.0 s |
+
+The moment of each fault within its sum is not known, so going on took roughly 2 to 3 s beyond `silence`, against an aim of 2. The frozen ranks got `excluded` when they woke, and those that were cut off got `no_quorum`.
