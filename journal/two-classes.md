@@ -50,6 +50,14 @@ little: 1.61 against 1.64. The model has no round trips, no PFC and no dependenc
 
 One exception remains. A plugin sees only a few slices ahead, so an unexpectedly small burst can fall wholly within a predicted head. Any policy that starts bursts low has this.
 
+### Counts of slices that change
+
+The independent check found two faults. A job that sent one small message in every other iteration never got a head, since heads needed two equal counts in a row.
+And when the same bytes came in slices eight times as large, with such a message too, the old head stayed, and put 30% of a burst in the low class.
+
+An iteration now repeats the last only if the sums of its slices' squared sizes agree, which small messages do not change. If the counts differ, the first heads come from the longer
+iteration, and are sized for its largest slice. Heads that were announced before a change cannot be recalled.
+
 ## The agreement
 
 Only the last design was built.

@@ -1,6 +1,7 @@
 #include "nccl_classes/burst_policy.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace taketurns::nccl::classes {
@@ -10,6 +11,8 @@ namespace {
 constexpr size_t kMaxRecordedSlices = 1 << 16;
 // A job that changes less often than this has its heads back within as many iterations.
 constexpr int kMaxRepeatsNeeded = 16;
+// An iteration was sliced anew if its sum of squares, or its largest slice, has changed by more than this part.
+constexpr double kSlicingTolerance = 0.03;
 
 }  // namespace
 
@@ -18,7 +21,11 @@ std::unique_ptr<ClassPolicy> make_policy() { return std::make_unique<BurstPolicy
 void BurstPolicy::on_slice(Bytes size, Time now) {
   if (learner_.on_queued(now, size)) end_iteration();
   const bool has_paused = std::exchange(drained_at_, kNever) <= now - kMinPause;
+  // Heads are counted in slices, and several more might be announced before this iteration ends.
+  if (size > last_.largest_slice * (1 + kSlicingTolerance)) heads_.clear();
   present_.size += size;
+  present_.largest_slice = std::max(present_.largest_slice, size);
+  present_.sum_of_squares += std::pow(static_cast<double>(size.count()), 2);
   if (present_.slices < kMaxRecordedSlices) {
     if (has_paused) present_.pauses.push_back(present_.slices);
     sent_before_.push_back(present_.size);
@@ -31,21 +38,29 @@ void BurstPolicy::on_drained(Time now) {
   drained_at_ = now;
 }
 
+bool BurstPolicy::has_repeated() const {
+  return present_.size > Bytes() && is_near(present_.size, last_.size, last_.size) &&
+         std::abs(present_.sum_of_squares - last_.sum_of_squares) <= kSlicingTolerance * last_.sum_of_squares;
+}
+
 void BurstPolicy::end_iteration() {
   present_.pauses.push_back(sent_before_.size() - 1);
-  if (present_.size == Bytes() || !is_near(present_.size, last_.size, last_.size)) {
+  if (!has_repeated()) {
     // A job that changes in a cycle would otherwise be mispredicted in each round of it.
     repeats_needed_ = std::clamp(repeats_ + 1, repeats_needed_, kMaxRepeatsNeeded);
     repeats_ = 0;
     heads_.clear();
   } else {
     repeats_ = std::min(repeats_ + 1, kMaxRepeatsNeeded);
-    // Otherwise small messages have come or gone, and the heads stay where they were.
-    if (present_.slices == last_.slices) {
+    const bool is_exact = present_.slices == last_.slices;
+    if (is_exact) {
       // A pause that contention has ever closed lies between buckets. One where the job waits is always there.
       std::erase_if(present_.pauses, [&](uint64_t place) { return !std::ranges::binary_search(last_.pauses, place); });
-      if (repeats_ >= repeats_needed_) find_heads();
     }
+    // While small messages come and go, the heads stay where they were. The first are taken from the longer iteration,
+    // so that they come a little late in a shorter one, and not at the end of the burst before.
+    const bool gives_heads = is_exact || (heads_.empty() && present_.slices > last_.slices);
+    if (gives_heads && repeats_ >= repeats_needed_) find_heads();
   }
   start_ += present_.slices;
   last_ = std::exchange(present_, {});
@@ -58,8 +73,10 @@ void BurstPolicy::find_heads() {
   heads_.clear();
   uint64_t from = 0;
   for (const uint64_t end : present_.pauses) {
-    const Bytes limit = sent_before_[from] + (sent_before_[end] - sent_before_[from] + Bytes(1)) * kHeadPart;
-    const uint64_t until = std::ranges::upper_bound(sent_before_, limit) - sent_before_.begin() - 1;
+    const Bytes allowed = (sent_before_[end] - sent_before_[from] + Bytes(1)) * kHeadPart;
+    uint64_t until = std::ranges::upper_bound(sent_before_, sent_before_[from] + allowed) - sent_before_.begin() - 1;
+    // If the count of slices varies, a head may fall on any of them.
+    if (present_.slices != last_.slices) until = from + allowed.count() / present_.largest_slice.count();
     if (sent_before_[until] > sent_before_[from]) heads_.push_back({from, until});
     from = end;
   }

@@ -31,6 +31,8 @@ class BurstPolicy final : public ClassPolicy {
   struct Iteration {
     uint64_t slices = 0;
     Bytes size;
+    Bytes largest_slice;
+    double sum_of_squares = 0;     // Of the slices' sizes. Small messages hardly change it, but other slicing does.
     std::vector<uint64_t> pauses;  // The places before which the stream was silent, in order.
   };
   struct Head {
@@ -38,6 +40,7 @@ class BurstPolicy final : public ClassPolicy {
     uint64_t until;
   };
 
+  bool has_repeated() const;
   void end_iteration();
   void find_heads();
 

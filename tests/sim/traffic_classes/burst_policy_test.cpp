@@ -76,6 +76,34 @@ TEST_F(Heads, FindTheirPlaceAgainAfterSmallMessages) {
   }
 }
 
+class HeadsWithALog : public Heads, public testing::WithParamInterface<int> {};
+
+TEST_P(HeadsWithALog, KeepTheBoundThoughEveryOtherBurstHasSmallMessages) {
+  Sizes logged = usual_;
+  logged.insert(logged.begin() + GetParam(), 2, 8);
+  ptrdiff_t all_low = 0;
+  for (int i = 0; i < 110; ++i) {
+    const Sizes& sizes = i % 2 == 0 ? usual_ : logged;
+    const ptrdiff_t full_and_low =
+        std::ranges::count_if(send(sizes), [&](int place) { return sizes[place] == kSlice; });
+    EXPECT_LE(full_and_low, 4) << i;
+    if (i >= 10) all_low += full_and_low;
+  }
+  EXPECT_GE(all_low, 250);
+}
+INSTANTIATE_TEST_SUITE_P(At, HeadsWithALog, testing::Values(0, 2, 50, 100));
+
+TEST_F(Heads, EndWhenTheSameBytesComeInOtherSlices) {
+  repeat(10, usual_);
+  int over_the_bound = 0;
+  for (int i = 0; i < 60; ++i) {
+    Sizes coarse(25, 4 * kSlice);
+    coarse.resize(25 + i % 2, 8);
+    over_the_bound += send(coarse).size() > 1 ? 1 : 0;
+  }
+  EXPECT_EQ(over_the_bound, 1);  // That head was announced before the change.
+}
+
 TEST_F(Heads, FallOnASmallBurstOfACycleOnlyOnce) {
   for (int round = 0; round < 20; ++round) {
     repeat(9, usual_);
