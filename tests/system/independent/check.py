@@ -29,6 +29,7 @@ import forks
 import generations
 import lanes
 import nccl
+import neighbours
 import network
 import planted
 import pytorch
@@ -77,6 +78,7 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "group-exits": collectives.check_exits,
     "generations": generations.check,
     "elastic": generations.check_elastic,
+    "neighbours": neighbours.check,
     "planted-faults": planted.check,
     "changes": changes.check,
     "syncs": syncs.check,
@@ -94,12 +96,14 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "overlapping-faults.toml": functools.partial(runs.check, HERE / "overlapping-faults.toml"),
 }
 QUIET = {"timing", "long-outages", "outages.toml", "overlapping-faults.toml", "real-churn", "slow-receiver", "pytorch"}
-AS_ROOT = ["hung-disks", "hung-files", "dying-paths", "routed-files", "routed-groups", "group-exits"]
+QUIET |= {"neighbours"}
+AS_ROOT = ["neighbours", "hung-disks", "hung-files", "dying-paths", "routed-files", "routed-groups", "group-exits"]
 AS_ROOT += ["lanes-routed", "lanes-starved", "routed-flights", "routed-nccl", "nccl-exits", "generations", "elastic"]
 THROUGH_C = ["saved-cursor", "own-cursor", "seekable", "ephemeral", "refusals", "timing", "collectives", "partitions"]
 NAMES = [*CHECKS, *(f"c-{name}" for name in THROUGH_C)]
 # These hold every burst to the replay bound, which is not promised, and which a few bursts in a thousand miss.
 UNSTEADY = {"simulated-churn", "real-churn", "outages.toml", "overlapping-faults.toml"}
+UNSTEADY |= {"neighbours"}  # On a busy machine, its jobs are late for other reasons than their link.
 # These show open faults, so tests/reproducers runs them and expects them to fail.
 OPEN = {"two-classes-changing"}
 STEADY = [name for name in NAMES if name not in UNSTEADY | OPEN]

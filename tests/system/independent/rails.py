@@ -35,6 +35,11 @@ class Rails(Namespaces):
     def restore(self, host: int, nic: int) -> None:
         self.on_host(host, f"ip address replace {self.ip(host, nic)}/24 dev eth{nic}; ip link set eth{nic} up")
 
+    def shape(self, host: int, megabits: int, buffer: float) -> None:
+        """Makes the switch's port toward that host's first NIC a bottleneck, with a buffer of so many seconds."""
+        shaper = f"tbf rate {megabits}mbit burst 20k latency {buffer}s"
+        self._run(self._switch, f"tc qdisc add dev {self.port(host, 0)} root {shaper}")
+
     def between(self, sources: Iterable[int], targets: Iterable[int]) -> str:
         """A rule that matches all that the first hosts send to the second."""
         ports = [",".join(self.port(host, nic) for host in side for nic in self.nics) for side in (sources, targets)]
