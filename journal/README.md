@@ -14,7 +14,7 @@ the code of that time, and [the results](../docs/results.md) have the current on
 | How does delivery survive crashes? | [Delivery](delivery.md), [fencing](fencing.md), [resuming](resuming.md) |
 | How does a job survive a lost rank? | [One failure detector](one-failure-detector.md), [shrinking](shrinking.md) |
 | What limits the speed? | [The cost of a byte](cost-of-a-byte.md), [shards against the limit](shards-against-the-limit.md), [plans](plans.md) |
-| Where does it fall short? | [Real machines](real-machines.md), [the late floor](late-floor.md) |
+| Where does it fall short? | [Real machines](real-machines.md), [a wide group](wide-group.md), [the late floor](late-floor.md) |
 | How are the promises checked? | [The fault search](fault-search.md), [the independent check](independent-check.md) |
 | Has this bug been seen before? | `grep -ril WORD journal/bugs`. Each bug has a page, named after its symptom. |
 
@@ -93,6 +93,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [one-failure-detector](one-failure-detector.md) | Probe peers from one monitor for each endpoint, and address groups by seats. | Stands |
 | [shrinking](shrinking.md) | Agree on a group's next generation by Paxos over the detector's connections. | Stands |
 | [large-idle-groups](large-idle-groups.md) | Let idle streams sleep, and probe only the next rank often. | Stands |
+| [wide-group](wide-group.md) | Run 1,024 ranks on 128 machines. They join and survive lost machines, but large sums are far from the limit. | A record |
 | [ending-a-call](ending-a-call.md) | Leave last words in TCP, and wait for no acknowledgement. | Stands |
 | [polling-through-a-call](polling-through-a-call.md) | Poll for as long as a small call's messages keep coming. | Stands |
 | [deaths-that-cannot-show-sooner](deaths-that-cannot-show-sooner.md) | Wait for the limit wherever a healthy job would look the same as a death. | Stands |
