@@ -4,13 +4,14 @@ import itertools
 import random
 import time
 import zlib
-from collections.abc import Sequence
 from pathlib import Path
 
 from rig import Child, Rig, events, freeze, kill, thaw, wait_for
 from streams import pool
 
 LOW, HIGH, ITERATIONS, REMOTE_ERROR = 72, 104, 14, 6
+CHANGE = 7  # The first burst that is sliced anew.
+ANNOUNCED = 96  # The bound does not cover so many slices after that change, whose classes were fixed before it.
 SETTINGS = {"TAKETURNS_LOW_CLASS": str(LOW), "TAKETURNS_HIGH_CLASS": str(HIGH), "NCCL_SOCKET_IFNAME": "lo"}
 # Each must be refused with a warning that holds the last words.
 REFUSED = [
@@ -41,7 +42,7 @@ def draw_bursts(draw: random.Random, shape: str) -> Bursts:
         "steady": [even] * ITERATIONS,
         "uneven": [[draw.randrange(size) for _ in even]] * ITERATIONS,
         "logging": [even + [8] * (n % 2) for n in range(ITERATIONS)],
-        "sliced anew": [even] * 7 + [coarse + [8] * (n % 2) for n in range(ITERATIONS)],
+        "sliced anew": [even] * CHANGE + [coarse + [8] * (n % 2) for n in range(2 * ITERATIONS)],
     }[shape]
 
 
@@ -65,6 +66,8 @@ def judge(rig: Rig, log: Path, bursts: Bursts, shape: str) -> None:
         rig.counts["slices"] += len(sent)
     parts = [burst["carried"].get(str(LOW), 0) / sum(burst["carried"].values()) for burst in events(log, "burst")]
     for number, low in enumerate(parts):
+        if shape == "sliced anew" and number >= CHANGE and sum(map(len, bursts[CHANGE:number])) < ANNOUNCED:
+            continue
         worst = low / 0.1 + (1 - low) / 0.9
         rig.expect(worst <= 1.5, f"{shape}: burst {number} had {low:.1%} in the low class, and so no BOUND: {log}")
     rig.counts.update({"bursts": len(parts), "bursts with a head": sum(map(bool, parts))})
@@ -102,8 +105,9 @@ def check_refusals(rig: Rig) -> None:
         rig.counts["refusals"] += 1
 
 
-def check(rig: Rig, shapes: Sequence[str] = ("steady", "uneven")) -> None:
+def check(rig: Rig) -> None:
     check_refusals(rig)
+    shapes = ["steady", "uneven", "logging", "sliced anew"]
     for trial, (fault, shape) in enumerate(itertools.cycle(itertools.product(["freeze", "kill"], shapes))):
         if not rig.has_time():
             return

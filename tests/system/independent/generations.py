@@ -15,6 +15,7 @@ CUTS = ["cut", "cut in halves", "cut one way", "cut one pair"]
 NIC_FAULTS = ["NIC drops", "NIC down", "NIC flaps", "NIC loses its address"]
 ORDERS = ["abort", "leave", "hang", "exclude"]
 FROM_OUTSIDE = [*DEATHS, *CUTS, *NIC_FAULTS, "freeze", "kill while growing", "storm", "storm"]
+MAY_LEAVE_NO_QUORUM = ["storm", "late minority"]
 
 
 class Job:
@@ -176,6 +177,31 @@ class Job:
             time.sleep(self.draw.choice([0, self.draw.uniform(0.16, 0.22)]))  # Members wait 0.2 s for more newcomers.
             self.kill(self.some(1))
 
+    def tempt_minority(self) -> None:
+        """Ranks that were cut off ask late, when they have seen the others die and hear none of their survivors."""
+        hosts = self.draw.sample(range(len(self.rails.hosts)), len(self.rails.hosts))
+        near, far = hosts[: (len(hosts) - 1) // 2], hosts[(len(hosts) - 1) // 2 :]
+        few = [process for process in self.living if self.seats[process] % len(hosts) in near]
+        if not 0 < 2 * len(few) < self.size:
+            return
+        for process in few:
+            (self.folder / f"{process}.wait").touch()
+        self.tell(f"cut off {few}, which will ask late")
+        self.rails.drop(self.rails.between(near, far), self.rails.between(far, near))
+        since = time.monotonic() + 1
+        self.rig.expect(wait_for(lambda: self.working(since), PATIENCE), "the majority did not go on")
+        many = [process for process in self.living if process not in few]
+        spared = self.draw.sample(many, self.draw.randrange(2))
+        self.freeze(spared)
+        self.kill([process for process in many if process not in spared])
+        self.rails.drop()
+        time.sleep(self.draw.uniform(1, 3))
+        for process in few:
+            (self.folder / f"{process}.go").touch()
+        time.sleep(SILENCE + 1)
+        self.repair()
+        self.rig.counts["ranks that asked late"] += len(few)
+
     def give_order(self, order: str, places: list[Event]) -> None:
         (file := self.folder / f"{self.some(1)[0]}.{order}").touch()
         self.tell(file.name)
@@ -195,6 +221,8 @@ class Job:
             self.kill_while_growing()
         elif fault == "storm":
             self.storm()
+        elif fault == "late minority":
+            self.tempt_minority()
         else:
             self.suffer_absence(fault)
 
@@ -205,8 +233,8 @@ class Job:
             if not rig.expect(bool(places := self.settle()), "the group did not take in all processes"):
                 return
             self.suffer(fault, places)
-            if fault == "storm" and not self.settle(2 * TIMEOUT):  # It may leave no side a quorum.
-                rig.counts["storms that ended the job"] += 1
+            if fault in MAY_LEAVE_NO_QUORUM and not self.settle(TIMEOUT + SILENCE):
+                rig.counts[f"jobs given up after a {fault}"] += 1
                 return
             if rig.faults or not (rig.expect(bool(self.settle()), f"no group after: {fault}") and rig.has_time()):
                 return
@@ -237,7 +265,7 @@ def shuffled_for_ever(rig: Rig, faults: Sequence[str]) -> Iterator[str]:
         yield from rig.random.sample(faults, len(faults))
 
 
-def check(rig: Rig, kind: type[Job] = Job, faults: Sequence[str] = (*FROM_OUTSIDE, *ORDERS)) -> None:
+def check(rig: Rig, kind: type[Job] = Job, faults: Sequence[str] = (*FROM_OUTSIDE, *ORDERS, "late minority")) -> None:
     draw, supply = rig.random, shuffled_for_ever(rig, faults)
     for trial in itertools.count():
         if not rig.running():

@@ -1,9 +1,10 @@
 """A member that runs seeded collectives, shrinks when they fail, grows when asked, and joins again when it is out.
 
-The rig gives it an order by making the file PROCESS.ORDER. The orders are `abort`, `leave`, `hang` and `exclude`.
+The rig gives it an order by making the file PROCESS.ORDER. They are abort, leave, hang, exclude, wait and go.
 """
 
 import json
+import math
 import os
 import random
 import sys
@@ -14,7 +15,7 @@ from typing import Any
 import numpy as np
 import taketurns
 from generation_record import factor, show_progress
-from rig import note
+from rig import note, wait_for
 
 if "TAKETURNS_LIBRARY" in os.environ:
     from c_changing_group import Group
@@ -94,6 +95,8 @@ def next_generation(group: Group) -> Group | None:
         if excluded or is_ordered("abort"):
             group.abort("it was told to")
         if False in [call.wait() for call in calls]:
+            if is_ordered("wait"):
+                wait_for(lambda: is_ordered("go"), math.inf)
             following = group.shrink(excluded)
             break
         show_progress(folder, process, place(group))
