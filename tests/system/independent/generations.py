@@ -15,6 +15,7 @@ CUTS = ["cut", "cut in halves", "cut one way", "cut one pair"]
 NIC_FAULTS = ["NIC drops", "NIC down", "NIC flaps", "NIC loses its address"]
 ORDERS = ["abort", "leave", "hang", "exclude"]
 FROM_OUTSIDE = [*DEATHS, *CUTS, *NIC_FAULTS, "freeze", "kill while growing", "storm", "storm"]
+KILL_IN_DOUBT = "kill in the last collective"
 MAY_LEAVE_NO_QUORUM = ["storm", "late minority"]
 
 
@@ -211,7 +212,7 @@ class Job:
     def suffer(self, fault: str, places: list[Event]) -> None:
         self.tell(f"--- {fault}, in generation {places[0]['generation']}")
         self.rig.counts[fault] += 1
-        if fault in DEATHS:
+        if fault in (*DEATHS, KILL_IN_DOUBT):
             self.suffer_death(fault, places)
         elif fault in NIC_FAULTS:
             self.lose_nic(fault, places)
@@ -259,6 +260,15 @@ class TrainingJob(Job):
         command = [*entry, self.rig.tools.torch_python, *self.rig.script("trainer_client.py", plan)]
         return self.rig.start(command, self.log, PYTHONPATH="")
 
+    def suffer_death(self, how: str, places: list[Event]) -> None:
+        """A kill at a random moment seldom leaves a step in doubt."""
+        if how != KILL_IN_DOUBT:
+            return super().suffer_death(how, places)
+        (victim,), last = self.some(1), events(self.log, "step")[-1]["number"]
+        (self.folder / f"{last + 200}.doubt").symlink_to(str(victim))
+        wait_for(lambda: self.living[victim].poll() is not None, 2 * PATIENCE)
+        return self.kill([victim])
+
 
 def shuffled_for_ever(rig: Rig, faults: Sequence[str]) -> Iterator[str]:
     while True:
@@ -280,4 +290,4 @@ def check(rig: Rig, kind: type[Job] = Job, faults: Sequence[str] = (*FROM_OUTSID
 
 
 def check_elastic(rig: Rig) -> None:
-    check(rig, TrainingJob, FROM_OUTSIDE)
+    check(rig, TrainingJob, FROM_OUTSIDE + [KILL_IN_DOUBT] * 4)

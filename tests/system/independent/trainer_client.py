@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import random
 import runpy
 import sys
@@ -35,6 +36,16 @@ class Trainer(example["Trainer"]):
         else:
             show_progress(folder, process, place)
         super().compute_gradients()
+        if (order := folder / f"{self.steps}.doubt").is_symlink():
+            self.leave_in_doubt(int(order.readlink().name))
+
+    def leave_in_doubt(self, victim: int) -> None:
+        """The victim sends its part of the step's last collective, and dies before the others call it."""
+        if process == victim:
+            dist.all_reduce(torch.tensor(0), async_op=True)
+            time.sleep(0.05)
+            os._exit(0)
+        time.sleep(0.3)
 
     def step(self) -> None:
         before = self.digest()
