@@ -87,6 +87,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | --- | --- | --- |
 | [collectives](collectives.md) | Describe each algorithm as a plan of steps, and name the rank that failed. | Stands, except for its lanes |
 | [plans](plans.md) | Reduce within each host, then in rows of hosts, and send through one rank for each NIC. | Stands |
+| [split-flows](split-flows.md) | Pace up to 64 flows of an all-to-all at their parts of the NIC, and keep them in step. | Stands |
 | [collectives-on-few-cores](collectives-on-few-cores.md) | Use one transport for all of a rank's lanes, served by the caller. | Stands |
 | [order-of-collectives](order-of-collectives.md) | Let collectives overlap unless they share memory or a size class. | Narrowed: they now end in the order of their calls |
 | [groups-at-the-edges](groups-at-the-edges.md) | Average without overflow, and let a rank exit once it has done its part. | Stands |

@@ -17,6 +17,12 @@
 
 namespace taketurns {
 
+/// A flow's place in a transfer that several flows carry side by side. It bids the product of the two; see Bids.
+struct FlowSplit {
+  double part = 1;  ///< Its part of the bytes that the transfer sends through its NIC.
+  double bid = 1;   ///< What all the transfer's flows through that NIC bid together.
+};
+
 inline constexpr Bytes kMaxMessageSize{0xffff'ffff};
 inline constexpr size_t kMaxStreamNameLength = 100;
 inline constexpr size_t kMaxStreamsPerPeer = 65'536;
@@ -210,8 +216,8 @@ class SendStream : public Stream {
   virtual Bytes unreceived() const { return {}; }
 
   /// For a transfer that is split over several flows: while this stream is the last to have queued data in its flow,
-  /// that has only this part of its bid; see Bids. Throws Error(invalid_argument) unless it is above 0 and at most 1.
-  virtual void set_bid_part(double /*part*/) {}
+  /// that is split so. Throws Error(invalid_argument) unless both numbers are above 0 and at most 1.
+  virtual void set_split(FlowSplit /*split*/) {}
   /// Says whether the application is waiting for an acknowledgement, and queues nothing meanwhile. If none can come
   /// until more is queued, the stream then fails at its timeout. Otherwise it would only show as stalled.
   virtual void set_flushing(bool /*flushing*/) {}

@@ -80,7 +80,7 @@ void BulkRunner::start(const BulkPlan& plan, ReduceKernel kernel, const Topology
   divide_bid(plan, topology);
 }
 
-// A flow's part of the bid is its part of the bytes that are in flight. Under a budget, only some flows are at a time.
+// A flow's part is that of the bytes that are in flight. Under a budget, only some flows are at a time.
 void BulkRunner::divide_bid(const BulkPlan& plan, const Topology& topology) {
   const auto bytes_of = [this](const Link& link) {
     double bytes = 0;
@@ -93,7 +93,8 @@ void BulkRunner::divide_bid(const BulkPlan& plan, const Topology& topology) {
     if (!topology.is_remote(peer) || link.sends.steps.empty()) continue;
     const auto chunk = static_cast<double>(steps_[link.sends.steps[0]].size);
     const double part = std::max(bytes_of(link) / total, chunk / (chunk + static_cast<double>(plan.budget)));
-    link.bid_part = plan.bid * part;
+    link.split = plan.split;
+    (plan.sends_side_by_side ? link.split.part : link.split.bid) *= part;
   }
 }
 
@@ -171,7 +172,7 @@ void BulkRunner::send_chunks(int peer, Link& link) {
     const Piece& piece = steps_[queue.steps[queue.begun]].from[0];
     channels_.send(peer,
                    {{address_of(piece), piece.size}, piece.is_scratch() ? progress_[piece.maker].buffer : nullptr},
-                   link.bid_part);
+                   link.split);
   }
   const uint64_t earlier = channels_.messages_sent(peer) - queue.begun;
   for (; queue.done < queue.begun && channels_.is_done_with(peer, earlier + queue.done + 1); ++queue.done) {

@@ -72,7 +72,7 @@ class BulkRunner {
     Queue sends;
     Queue receives;
     size_t staged = 0;  // So many of the posted buffers are scratch buffers.
-    double bid_part = 1;
+    FlowSplit split;
     bool is_metered = false;
     bool is_pending = false;
   };

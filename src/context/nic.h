@@ -4,6 +4,7 @@
 
 #include "base/ring.h"
 #include "context/send_ahead.h"
+#include "control/split_flows.h"
 #include "platform/rail.h"
 #include "platform/timer.h"
 
@@ -48,6 +49,7 @@ class Nic {
   Duration lead() const;
   /// A fast flow states its path's buffer, which then limits the lead in place of the queue budget.
   void set_buffer(Duration buffer) { buffer_ = buffer; }
+  SplitFlows& split_flows() { return split_flows_; }
   SendAhead& ahead() { return ahead_; }
   /// Queues the client for on_can_send(). Urgent requests are served before all others.
   void request_send(Client& client, bool urgent, NicSet nics);
@@ -75,6 +77,7 @@ class Nic {
   const size_t count_;
   const Duration fast_lead_;
   SendAhead ahead_;
+  SplitFlows split_flows_;
   Timer wake_;  // This timer does nothing but cause another poll.
   Ring<Client*> waiting_;
   Ring<Client*> urgent_;

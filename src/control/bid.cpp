@@ -28,7 +28,7 @@ void Bid::on_sample(const FlowSample& flow, const FlowGauge& gauge, Rate unit) {
 // Solo times go by what the flow has measured, so a faster NIC buys nothing.
 void Bid::follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit) {
   const BurstProgress& burst = *flow.burst;
-  const Rate best = gauge.peak().alone();
+  const Rate best = std::min(gauge.peak().alone(), gauge.peak().limit() * flow.nic_part);
   const Rate due =
       std::min({best, std::max(gauge.peak().recent(), best / flow.busy_flows), gauge.peak().limit() / flow.busy_flows});
   const Bytes size = std::max(burst.size, flow.packet);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "taketurns/units.h"
+#include "taketurns/stream.h"
 
 namespace taketurns {
 
@@ -10,7 +10,7 @@ struct BurstPart {
   Bytes delivered;
   Bytes backlog;
   uint64_t receiver = 0;  // The identity that the flow's session has reached. The flow sets this one.
-  double bid = 1;         // The part of a bid of the stream that last queued bulk data.
+  FlowSplit split;        // That of the stream that last queued bulk data.
 };
 
 }  // namespace taketurns

@@ -29,6 +29,8 @@ constexpr Seconds kFastJitter = 7us;
 constexpr double kMaxFastJitter = 0.028;
 // Acks reach even a host that polls in bunches.
 constexpr Seconds kGrainOfInterrupts = 35us;
+// In batches. It is less than a half, since `trailing` has allowed for some of it.
+constexpr double kLeastSplitWait = 0.25;
 
 }  // namespace
 
@@ -57,8 +59,10 @@ void FlowGauge::on_sample(const FlowSample& flow, bool is_disturbed, bool is_bid
   // Weighing samples by time makes fast and slow flows move alike.
   trips_ = std::min<Seconds>(path.since_last_batch, trip) / trip;
   last_sent_ = std::max(last_sent_, path.sent);
+  // A flow with a part of a bid times mostly probes, and must see the price that its rivals' packets see.
+  const Seconds queue = path.queueing - (flow.bid_part < 1 ? path.trailing : Duration{});
   // One late sample is a host's doing.
-  const Seconds lasting_queue = std::min<Seconds>(std::exchange(queue_, path.queueing), path.queueing);
+  const Seconds lasting_queue = std::min(std::exchange(queue_, queue), queue);
   if (!flow.is_active) return;
 
   packet_ = flow.packet;
@@ -90,6 +94,7 @@ void FlowGauge::on_sample(const FlowSample& flow, bool is_disturbed, bool is_bid
 
 void FlowGauge::follow_noise(const FlowSample& flow) {
   const PathEstimate& path = flow.path;
+  transfer_part_ = flow.is_split() ? flow.bid_part : 1;
   is_long_ = path.min_round_trip > params_.long_trip;
   grain_ = std::min<Seconds>(flow.grain, kMaxGrainPart * buffer() / (is_fast() ? 2.5 : 1));
   // Some fast flows poll and others sleep. If their prices followed their timers, the sleepers would take the link.
@@ -100,10 +105,19 @@ void FlowGauge::follow_noise(const FlowSample& flow) {
   const Seconds clump = is_fast() ? std::min<Seconds>(kClump / host_rate(), kMaxClumpPart * buffer()) : Seconds{};
   const Seconds of_hosts =
       std::max({params_.least_noise, params_.noise_in_jitters * std::clamp(of_timers, jitter_, most_jitter), clump});
-  // On average, a packet waits for half of the batch that a link is sending. That is no queue either.
-  const Seconds batch_wait = link_time(path, std::max(packet_, path.batch)) / 2;
+  const Seconds batch_wait = wait_without_queue(flow);
   usual_noise_ = std::max(of_hosts, wander) + batch_wait;
   most_noise_ = std::max(kMostNoise * of_hosts, wander) + batch_wait;
+}
+
+// On average, a packet waits for half of the batch that a link is sending. Split flows also meet each other in their
+// NIC by chance, the more so the more of the job's bid goes through it.
+Seconds FlowGauge::wait_without_queue(const FlowSample& flow) const {
+  const Bytes batch = std::max(packet_, flow.path.batch);
+  if (!flow.is_split()) return link_time(flow.path, batch) / 2;
+  const double bid_of_nic = flow.bid_part / flow.nic_part;
+  return std::max<Seconds>(link_time(flow.path, batch * flow.bid_part), batch / peak_.limit()) *
+         (kLeastSplitWait + bid_of_nic * bid_of_nic);
 }
 
 // In a crowd the peak rate understates the link's, but the minimum round trip holds that time thrice: for both NICs,

@@ -57,12 +57,13 @@ class FlowGauge {
   Rate host_rate() const {
     const Rate most =
         peak_.best() > Rate() ? std::max(peak_.best() * params_.max_guess, peak_.measured()) : peak_.limit();
-    return std::min(peak_.alone(), most) * most_busy_flows_;
+    const Rate own = std::min(peak_.alone(), most);
+    return transfer_part_ < 1 ? std::min(own / transfer_part_, peak_.limit()) : own * most_busy_flows_;
   }
   bool is_fast() const { return host_rate() > Rate::bits_per_second(1e9 * params_.fast_gbits); }
   /// The same by what the flow has delivered, whatever its NIC's rate.
   bool has_been_fast() const {
-    return peak_.best() * most_busy_flows_ > Rate::bits_per_second(1e9 * params_.fast_gbits);
+    return std::min(peak_.best() * most_busy_flows_, peak_.limit()) > Rate::bits_per_second(1e9 * params_.fast_gbits);
   }
 
   /// The latest delay has turned out to be part of the route.
@@ -72,6 +73,7 @@ class FlowGauge {
   static constexpr Bytes kBytesPerPass{256'000};
 
   void follow_noise(const FlowSample& flow);
+  Seconds wait_without_queue(const FlowSample& flow) const;
   Seconds link_time(const PathEstimate& path, Bytes size) const;
 
   const Params& params_;
@@ -80,6 +82,7 @@ class FlowGauge {
   PathBuffer buffer_;
   Bytes packet_;
   int most_busy_flows_ = 1;
+  double transfer_part_ = 1;  // Below 1 for a split flow.
   bool has_computed_ = false;
   bool is_long_ = false;
   bool is_resuming_ = true;

@@ -52,8 +52,9 @@ void Guarded::follow_own_rate(const FlowSample& flow) {
 GuardSample Guarded::sample_of(const FlowSample& flow) {
   const FlowGauge& path = gauge();
   // A fast flow that TCP starves measures a low rate. By that rate, TCP's whole queue would count as short.
-  const double scale =
-      std::pow(Rate::bits_per_second(1e9) / std::max(path.peak().best(), link_rate()), 1 / params_.steepness);
+  Rate best = std::max(path.peak().best(), link_rate());
+  if (flow.is_split()) best = std::min(best / flow.nic_part, path.peak().limit());
+  const double scale = std::pow(Rate::bits_per_second(1e9) / best, 1 / params_.steepness);
   const Seconds level = path.is_fast() ? params_.fast_guard_level : params_.guard_level * law().level() * scale;
   return {.sent = path.last_sent(),
           .now = flow.now,

@@ -59,7 +59,7 @@ void DealtSender::abort(std::string_view reason) {
   }
 }
 
-void DealtSender::set_bid_part(double part) { first_->set_bid_part(bid_part_ = part); }
+void DealtSender::set_split(FlowSplit split) { first_->set_split(split_ = split); }
 
 // The empty message goes only ahead of a real one, so that the receiver is sure to post a buffer for it.
 void DealtSender::send(Payload message) {
@@ -72,10 +72,10 @@ void DealtSender::send(Payload message) {
   Stripe& stripe = stripes_[rotation_.stripe_for(message.bytes.size(), stripes_.size())];
   unacknowledged_.push_back({stripe, stripe.sent++, std::move(message.owner)});
   ++dealt_;
-  stripe.end.post([bytes = message.bytes, part = bid_part_](auto& there, Transport&) {
+  stripe.end.post([bytes = message.bytes, split = split_](auto& there, Transport&) {
     SendStream& stream = *there.value.stream;
     if (stream.state() == StreamState::failed) return;
-    stream.set_bid_part(part);
+    stream.set_split(split);
     stream.send({bytes});
   });
 }

@@ -19,7 +19,7 @@ class DealtSender final : public SendStream {
   Cursor acknowledged() const override;
   void abort(std::string_view reason) override;
   void send(Payload message) override;
-  void set_bid_part(double part) override;
+  void set_split(FlowSplit split) override;
   Cursor queued() const override { return is_dealing() ? Cursor{*first_dealt_ + dealt_} : first_->queued(); }
   std::optional<Address> misdirection() const override { return first_->misdirection(); }
   std::optional<Cursor> seek_request() const override { return std::nullopt; }
@@ -64,7 +64,7 @@ class DealtSender final : public SendStream {
   const std::function<void()> on_change_;
   SenderOptions options_;
   Attempts attempts_;
-  double bid_part_ = 1;
+  FlowSplit split_;
   std::optional<uint64_t> first_dealt_;  // The number of the first message that took a stripe.
   uint64_t dealt_ = 0;
   Rotation rotation_;

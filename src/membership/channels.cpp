@@ -216,13 +216,13 @@ void Channels::redirect(int peer, Link& link) {
   open_sender(peer, address);
 }
 
-void Channels::send(int peer, Payload message, double bid_part) {
+void Channels::send(int peer, Payload message, FlowSplit split) {
   SendStream* stream = sender(peer);
   Link& link = links_[peer];
   ++link.sent;
   if (link.sender ? is_opening(stream) : link.turn != Turn::none) link.unanswered.push_back(message);
   if (stream == nullptr) return;
-  stream->set_bid_part(bid_part);
+  stream->set_split(split);
   stream->send(std::move(message));
 }
 

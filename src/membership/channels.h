@@ -40,8 +40,8 @@ class Channels {
   void listen(int peer);
   /// Opens the streams that were waiting for their peers' seats or addresses.
   void open_deferred();
-  /// See SendStream::set_bid_part().
-  void send(int peer, Payload message, double bid_part = 1);
+  /// See SendStream::set_split().
+  void send(int peer, Payload message, FlowSplit split = {});
   void post(int peer, std::span<std::byte> buffer);
   std::optional<Message> receive(int peer);
   /// Acknowledges all that has been received from the peer. On urgent streams, that waits for up to a millisecond to

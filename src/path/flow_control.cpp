@@ -57,7 +57,9 @@ FlowSample FlowControl::sample() const {
           .grain = grain(),
           .reply_allowance = context_.nic.ahead().reply_allowance(),
           .busy_flows = context_.bursts.busy_flows(),
-          .bid_part = context_.bursts.bid_part() * part_.bid};
+          .bid_part = context_.bursts.bid_part() * part_.split.part * part_.split.bid,
+          .nic_part = part_.split.part,
+          .split_flows = &context_.nic.split_flows()};
 }
 
 void FlowControl::update(const Demand& demand) {

@@ -7,6 +7,7 @@
 
 #include "plan/chunk_pool.h"
 #include "plan/reduce_kernel.h"
+#include "taketurns/stream.h"
 
 namespace taketurns::collective {
 
@@ -73,8 +74,10 @@ struct BulkPlan {
   size_t round = 0;  // That of the steps that are added next.
   /// Sends to other hosts begin in the order of the list, while less than this is unacknowledged.
   size_t budget = kNoBudget;
-  /// This rank's flows to other hosts bid this much together. A host's ranks have one bid, as a ring's one flow would.
-  double bid = 1;
+  /// Of this rank's flows to other hosts together. On no link should the job bid more than a ring's one flow would.
+  FlowSplit split;
+  /// Those flows all send throughout the call. Otherwise each may need the whole NIC for a while.
+  bool sends_side_by_side = false;
 
  private:
   Pieces add(BulkStep step, Pieces result);

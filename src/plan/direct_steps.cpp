@@ -15,6 +15,12 @@ constexpr double kQueueInFlight = 0.25;
 
 /// The control law alone holds so many flows through one NIC to their share.
 constexpr size_t kMaxFlowsWithoutBudget = 8;
+/// It holds this many if each opens at its part of a stated rate, and the call lasts so many round trips. Under a
+/// budget they would send by fits and starts, and could not follow their weights.
+constexpr size_t kMaxPacedFlows = 64;
+constexpr double kMinPacedRoundTrips = 16;
+/// A group knows no racks. It takes them to hold half of its hosts, but no more than this.
+constexpr int kMostHostsInRack = 8;
 
 struct Block {
   int peer;
@@ -24,6 +30,26 @@ struct Block {
 double budget_of_nic(const PathModel& path, Duration queue_budget) {
   return kRoundTripsInFlight * 2 * path.bytes_per_hop() +
          kQueueInFlight * to_seconds(queue_budget) * path.rate.bytes_per_second();
+}
+
+bool needs_budget(const PathModel& path, size_t flows_on_nic, double bytes_on_nic) {
+  const bool can_pace = path.is_rate_stated && bytes_on_nic >= kMinPacedRoundTrips * 2 * path.bytes_per_hop();
+  return flows_on_nic > (can_pace ? kMaxPacedFlows : kMaxFlowsWithoutBudget);
+}
+
+/// Every host of a rack sends across its uplink, where a ring has one flow. So they divide one bid there.
+double bid_of_all_to_all(int hosts) {
+  const int in_rack = std::min(hosts / 2, kMostHostsInRack);
+  return (hosts - 1.0) / (in_rack * (hosts - in_rack));
+}
+
+FlowSplit split_of_rank(const Signature& call, const Topology& topology) {
+  if (call.kind == CallKind::scatter) return {};
+  if (call.kind == CallKind::all_to_all)
+    return {1.0 / topology.ranks_on_nic(), bid_of_all_to_all(topology.host_count()) * topology.ranks_on_nic() /
+                                               static_cast<double>(topology.own_host().size())};
+  // The flows of a gather all meet at the root's link.
+  return {.bid = 1.0 / static_cast<double>(topology.size() - topology.hosts()[topology.host_of(call.root)].size())};
 }
 
 /// The order in which this rank sends to the others. It goes from host to host, and a host's ranks begin evenly spaced.
@@ -101,11 +127,6 @@ void add_direct_steps(Plan& plan, const Topology& topology, Duration queue_budge
   }
   if (moves(rank, rank)) plan.copy_own_block(input_for(rank), output_for(rank));
 
-  // The flows of a gather all meet at the root's link.
-  const size_t bidders = kind == CallKind::all_to_all ? topology.own_host().size()
-                         : kind == CallKind::gather
-                             ? topology.size() - topology.hosts()[topology.host_of(plan.call.root)].size()
-                             : 1;
   std::array<double, kSizeClasses> sent{};
   const int senders = kind == CallKind::scatter ? 1 : topology.ranks_on_nic();
   size_t flows = 0;
@@ -116,9 +137,13 @@ void add_direct_steps(Plan& plan, const Topology& topology, Duration queue_budge
   }
   for (size_t index = 0; index < kSizeClasses; ++index) {
     if (sent[index] == 0) continue;
-    const double part = sent[index] / std::reduce(sent.begin(), sent.end());
-    plan.bulk[index].bid = part / static_cast<double>(bidders);
-    if (flows * senders <= kMaxFlowsWithoutBudget) continue;
+    const double all_sent = std::reduce(sent.begin(), sent.end());
+    const double part = sent[index] / all_sent;
+    const FlowSplit whole = split_of_rank(plan.call, topology);
+    plan.bulk[index].split = {whole.part * part, whole.bid};
+    plan.bulk[index].sends_side_by_side = !needs_budget(topology.measured_path(), flows * senders, all_sent * senders);
+    if (plan.bulk[index].sends_side_by_side) continue;
+    plan.bulk[index].split = {.bid = whole.part * part * whole.bid};
     plan.bulk[index].budget =
         static_cast<size_t>(part * budget_of_nic(topology.measured_path(), queue_budget) / senders) + 1;
   }

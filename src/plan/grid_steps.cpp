@@ -274,7 +274,8 @@ void add_grid_steps(Plan& plan, const Topology& topology, const GridRoute& route
   BulkPlan& bulk = plan.bulk_for(plan.call.size);
   if (plan.call.kind == CallKind::all_gather) bulk.copy_block(plan.inputs[0], plan.outputs[topology.rank()]);
   const auto leaves_host = [&](int rank) { return !route.shape.has_gateways || topology.gateway_of(rank) == rank; };
-  bulk.bid = 1.0 / static_cast<double>(std::ranges::count_if(topology.own_host(), leaves_host));
+  const double on_nic = route.shape.has_gateways ? 1 : topology.ranks_on_nic();
+  bulk.split = {1 / on_nic, on_nic / static_cast<double>(std::ranges::count_if(topology.own_host(), leaves_host))};
 }
 
 }  // namespace taketurns::collective

@@ -38,9 +38,9 @@ double PathModel::bytes_per_hop() const { return rate.bytes_per_second() * to_se
 
 Topology::Topology(int rank, std::span<const Site> sites, std::span<const Address> members)
     : rank_(rank),
-      measured_path_{
-          std::chrono::microseconds(median_of_known(sites, &Site::round_trip_us, 0)),
-          Rate::bits_per_second(1e6 * median_of_known(sites, &Site::megabits_per_second, kUnstatedMegabits))} {
+      measured_path_{std::chrono::microseconds(median_of_known(sites, &Site::round_trip_us, 0)),
+                     Rate::bits_per_second(1e6 * median_of_known(sites, &Site::megabits_per_second, kUnstatedMegabits)),
+                     median_of_known(sites, &Site::megabits_per_second, 0) > 0} {
   assert(sites.size() == members.size() && rank >= 0 && rank < std::ssize(sites));
   using Key = decltype(identifier_or_address(0, {}));
   std::map<Key, int> numbers;

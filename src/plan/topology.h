@@ -28,6 +28,7 @@ struct PathModel {
 
   Duration round_trip;
   Rate rate;
+  bool is_rate_stated = true;
 };
 
 /// The order of a reduction must not depend on a measurement, so it is chosen for this path. The faster fabrics have

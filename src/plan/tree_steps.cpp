@@ -83,7 +83,7 @@ void add_tree_steps(Plan& plan, const Topology& topology) {
     plan.kernel != nullptr ? pass_up(bulk, node, chunk, topology.size()) : pass_down(bulk, node, chunk);
   }
   // The flows from a host's children meet at its link.
-  if (plan.kernel != nullptr) bulk.bid = static_cast<double>(nodes.size()) / route.trees[0].radix;
+  if (plan.kernel != nullptr) bulk.split.bid = static_cast<double>(nodes.size()) / route.trees[0].radix;
 }
 
 }  // namespace taketurns::collective

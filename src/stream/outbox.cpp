@@ -74,9 +74,10 @@ void Outbox::report_disk_wait(Duration time) {
   if (is_resting() && time > Duration{}) request_soon();
 }
 
-void Outbox::set_bid_part(double part) {
-  if (!(part > 0 && part <= 1)) refuse("its part of a bid must be above 0 and at most 1");
-  bid_part_ = part;
+void Outbox::set_split(FlowSplit split) {
+  if (!(split.part > 0 && split.part <= 1 && split.bid > 0 && split.bid <= 1))
+    refuse("its part of a transfer and that transfer's bid must be above 0 and at most 1");
+  split_ = split;
 }
 
 void Outbox::enqueue(Payload message, bool is_end) {
@@ -93,7 +94,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
   if (queue_.unreceived() == Bytes()) flow_.connect_soon();
   if (!queue_.has_unsent()) note_progress();
   last_queued_at_ = context_.clock.awake();
-  if (!urgent()) flow_.burst_part().bid = bid_part_;
+  if (!urgent()) flow_.burst_part().split = split_;
   waits_.on_queued();
   if (handed_over() >= queue_.end().messages) unread_since_ = context_.clock.awake();
   if (heartbeat_slack_ > Duration{} || !has_answer()) request_timer_.set_by(context_.clock.now() + kHeartbeat);

@@ -25,7 +25,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void report_disk_wait(Duration time) override;
   void set_blocked(bool blocked) override { waits_.set_blocked(blocked); }
   void send(Payload message) override { enqueue(std::move(message), false); }
-  void set_bid_part(double part) override;
+  void set_split(FlowSplit split) override;
   void finish() override { enqueue({}, true); }
   Cursor queued() const override { return queue_.end(); }
   uint64_t handed_over() const override;
@@ -231,7 +231,7 @@ class Outbox final : public SendStream, public StreamEnd {
   bool receiver_has_left_ = false;  // It has closed or failed since it last answered, and has said so.
 
   // These times are measured by Clock::awake().
-  double bid_part_ = 1;
+  FlowSplit split_;
   Time last_queued_at_;
   Time last_reached_;  // The receiver is known to have heard this end then.
   Time unread_since_;  // Messages have waited since then, and none has been handed over.

@@ -69,7 +69,8 @@ INSTANTIATE_TEST_SUITE_P(
     Cluster, EveryShape,
     testing::Values(JobShape{.ranks_per_host = 3, .size = 2'500'000},
                     JobShape{.call = "all_gather", .hosts_per_rack = 2, .ranks_per_host = 2, .size = 3'300'000},
-                    JobShape{.call = "all_to_all", .hosts_per_rack = 2, .size = 2'500'000}));
+                    JobShape{.call = "all_to_all", .hosts_per_rack = 2, .size = 2'500'000},
+                    JobShape{.call = "all_to_all", .ranks_per_host = 4, .size = 1'600'000}));
 
 constexpr ClusterOptions kOneUplink{
     .nic_rate = Rate::bits_per_second(1e9), .mtu = Bytes(4000), .uplink_rate = Rate::bits_per_second(1e9)};
@@ -99,6 +100,20 @@ TEST(Cluster, ManyFlowsFromAHostTakeTheShareOfOne) {
   Cluster cluster(options);
   TrainingJob ring(cluster, {.size = 16'000'000});
   TrainingJob exchange(cluster, {.call = "all_to_all", .ranks_per_host = 4, .size = 8'000'000});
+  ring.start(0s, 3);
+  exchange.start(0s, 3);
+  ring.await(2);
+  exchange.await(2);
+  EXPECT_NEAR(to_seconds(exchange.mean_burst(0, 2)) / to_seconds(ring.mean_burst(0, 2)), 1, 0.3);
+}
+
+// Each of a rack's four hosts sends across the uplink, and together they carry as much as the ring's one flow.
+TEST(Cluster, ManyHostsInARackTakeTheShareOfOne) {
+  ClusterOptions options = kOneUplink;
+  options.policy = Policy::fair;
+  Cluster cluster(options);
+  TrainingJob ring(cluster, {.size = 16'000'000});
+  TrainingJob exchange(cluster, {.call = "all_to_all", .hosts_per_rack = 4, .size = 8'000'000});
   ring.start(0s, 3);
   exchange.start(0s, 3);
   ring.await(2);
