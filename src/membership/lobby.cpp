@@ -65,12 +65,14 @@ uint64_t Lobby::earlier_in(const Greeting& greeting) const {
 }
 
 Blob Lobby::on_greeting(PeerId sender, const Address& from, bool is_reply, ByteSpan bytes) {
+  const ByteSpan bytes_as_sent = bytes;
   std::optional<Greeting> greeting = take_record<Greeting>(bytes);
   if (!greeting) return {};
   greeting->seat.card.id = sender;
   if (greeting->is_application) {
+    if (is_reply) return {};
     registry_.on_application(*greeting, from);
-    return {};
+    return {bytes_as_sent.begin(), bytes_as_sent.end()};  // It tells the applicant that this endpoint answers.
   }
   const auto serial = serials_.find({std::string(greeting->name), greeting->generation, greeting->to});
   const auto open = serial != serials_.end() ? open_.find(serial->second) : open_.end();

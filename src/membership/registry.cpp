@@ -87,7 +87,28 @@ void Registry::on_welcome(PeerId sender, const Envelope& envelope) {
   const std::optional<Charter> charter = notice.code != 0 ? take_record<Charter>(bytes) : std::nullopt;
   if (charter && notice.rank < std::ssize(charter->members) &&
       charter->members[notice.rank].card.id == monitor_.card().id) {
+    if (!awaited->second.on_welcome) return decline(*charter, notice.rank, sender);
     awaited_.extract(awaited).mapped().on_welcome(*charter, notice.rank);
+  }
+}
+
+void Registry::give_up_welcome(uint64_t ticket) {
+  const auto awaited = awaited_.find(ticket);
+  if (awaited == awaited_.end() || !std::exchange(awaited->second.on_welcome, nullptr)) return;
+  given_up_.push_back(ticket);
+  if (given_up_.size() <= kMaxRemembered) return;
+  awaited_.erase(given_up_.front());
+  given_up_.pop_front();
+}
+
+void Registry::decline(const Charter& charter, int rank, PeerId member) {
+  Knowledge last{.size = static_cast<uint32_t>(charter.members.size())};
+  last.left.set(rank);
+  const Voter voter(charter.id, rank);
+  if (!voters_.try_emplace(voter).second) return;
+  leave(voter, encode(last));
+  for (int other = 0; other < std::ssize(charter.members); ++other) {
+    if (charter.members[other].card.id == member) tell(voter, member, other, encode(last), true);
   }
 }
 

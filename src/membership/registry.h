@@ -37,7 +37,8 @@ class Registry {
   /// A number that this endpoint has never used.
   uint64_t take_ticket() { return ++last_ticket_; }
   void await_welcome(uint64_t ticket, OnWelcome on_welcome) { awaited_[ticket] = {std::move(on_welcome)}; }
-  void give_up_welcome(uint64_t ticket) { awaited_.erase(ticket); }
+  /// A welcome that still comes is answered with the news that the newcomer has left.
+  void give_up_welcome(uint64_t ticket);
 
  private:
   struct Applicant {
@@ -46,11 +47,12 @@ class Registry {
   };
 
   struct Awaited {
-    OnWelcome on_welcome;
+    OnWelcome on_welcome;                 // It is empty once the request has been given up.
     std::map<PeerId, std::string> parts;  // What each member has sent so far.
   };
 
   void on_welcome(PeerId sender, const Envelope& envelope);
+  void decline(const Charter& charter, int rank, PeerId member);
   void forget_silent_applicants();
 
   PeerMonitor& monitor_;
@@ -59,6 +61,7 @@ class Registry {
   std::deque<Voter> in_order_of_leaving_;
   std::map<std::pair<std::string, Address>, Applicant> applicants_;
   std::map<uint64_t, Awaited> awaited_;
+  std::deque<uint64_t> given_up_;
   uint64_t last_ticket_ = 0;
 };
 

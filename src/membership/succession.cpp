@@ -61,6 +61,7 @@ void Succession::on_change() {
 void Succession::request(const ChangeOptions& change) {
   assert(!request_ && !has_ended_);
   request_ = change;
+  had_failed_ = membership_.failure().has_value();
   on_change();
 }
 
@@ -101,6 +102,8 @@ void Succession::review() {
   }
   auto& [agreement, gossip] = engage();
   callbacks_.on_progress(agreement.knowledge().progress);
+  if (!membership_.has_seats() && charter_.members[0].previous && agreement.knowledge().left.any())
+    membership_.fail({ErrorCode::aborted, "a member has given the change up"});
   tell_agreement();
   const std::optional<Error> overdue = is_ready_ ? check_deadlines() : std::nullopt;
   agreement.advance();
@@ -129,6 +132,8 @@ void Succession::tell_agreement() {
                        excluded.none() ? membership_.blamed() : std::nullopt, untried});
   }
   if (request_->newcomers == 0) return;
+  const std::optional<Error>& failure = membership_.failure();
+  if (!had_failed_ && failure && failure->code() == ErrorCode::aborted) agreement.stop_awaiting_newcomers();
   for (const Newcomer& applicant : applicants()) agreement.add_applicant(applicant);
 }
 

@@ -80,6 +80,7 @@ class Succession {
   Time ready_since_{};
   std::optional<Time> clearance_due_;
   bool has_entered_ = false;
+  bool had_failed_ = false;  // When this rank asked for the change.
   bool is_ready_ = false;
   bool has_ended_ = false;
 };

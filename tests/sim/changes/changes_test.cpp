@@ -417,6 +417,31 @@ TEST(Grow, ANewcomerThatCannotReachAMemberDoesNotTakeItsPlace) {
   }
 }
 
+TEST(Grow, NewcomersThatHaveJustGivenUpCostNeitherTimeNorTheQuorum) {
+  ElasticJob job(3);
+  job.pass(1s);
+  for (const int host : {1, 2}) job.kill(host);
+  job.pass(2s);
+  job.delay = [&](int) { return job.options().timeout + 100ms; };
+  for (const int host : {1, 2}) job.join(host, 0);
+  job.pass(job.options().timeout + 1s);
+  for (const int host : {1, 2}) expect_error(job, host, ErrorCode::deadline, "answers, but no group");
+  expect_one_group(job, {0});
+  EXPECT_EQ(job.career(0).stays.back().generation, 3);
+}
+
+TEST(Grow, AnAbortEndsTheWaitForNewcomers) {
+  ElasticJob job(3);
+  job.wish = [](int, const Stay& stay) {
+    return stay.generation == 0 ? std::optional(ChangeOptions{.newcomers = 1}) : std::nullopt;
+  };
+  job.pass(2s);
+  EXPECT_THAT(job.working(), IsEmpty());
+  job.abort(2, "enough");
+  job.pass(500ms);
+  expect_one_group(job, {0, 1, 2});
+}
+
 TEST(Grow, ANewcomerThatNobodyAnswersSaysSo) {
   ElasticJob job(3);
   job.pass(1s);
