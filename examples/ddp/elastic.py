@@ -22,7 +22,8 @@ RANKS = 3
 
 
 class Trainer:
-    def __init__(self) -> None:
+    def __init__(self, has_state: bool) -> None:
+        self.has_state = has_state  # A newcomer has none until share_state() has succeeded.
         self.network = nn.Sequential(nn.Linear(64, 512), nn.ReLU(), nn.Linear(512, 512), nn.ReLU(), nn.Linear(512, 1))
         self.optimizer = torch.optim.Adam(self.network.parameters())
         self.steps = 0
@@ -61,12 +62,17 @@ class Trainer:
         nn.functional.mse_loss(self.model(inputs), inputs.sin().sum(1, keepdim=True)).backward()
 
     def share_state(self) -> None:
-        """Survivors come before newcomers, so rank 0 has the state. DDP broadcasts the weights itself."""
-        state = [self.steps, self.optimizer.state_dict()]
-        dist.broadcast_object_list(state, src=0)
-        assert self.steps in (0, state[0]), "the survivors have applied the same steps"
-        self.steps = state[0]
-        self.optimizer.load_state_dict(state[1])
+        """Survivors come before newcomers, so rank 0 has the state unless all who had it may have been lost."""
+        own = (self.steps, self.network.state_dict(), self.optimizer.state_dict())
+        shared = [own if self.has_state else None]
+        dist.broadcast_object_list(shared, src=0)
+        if shared[0] is None:
+            sys.exit("The ranks that had the weights are gone. Restart the job from a checkpoint.")
+        steps, weights, optimizer = shared[0]
+        assert not self.has_state or self.steps == steps, "the survivors have applied the same steps"
+        self.network.load_state_dict(weights)
+        self.optimizer.load_state_dict(optimizer)
+        self.steps, self.has_state = steps, True
 
     def step(self) -> None:
         self.optimizer.step()
@@ -76,7 +82,7 @@ class Trainer:
 
 
 def run_rank(steps: int, address: str | None) -> None:
-    trainer = Trainer()
+    trainer = Trainer(has_state=address is None)
     if address:
         elastic.join(address)
     else:
