@@ -63,6 +63,25 @@ Fence::Verdict Fence::admit(const Credentials& peer, std::optional<Time> made_af
   return verdict;
 }
 
+// The successor may be kept waiting too, so the youngest of those that wait goes first.
+bool Fence::awaits_forgotten_successor(const Credentials& peer, Duration unserved) {
+  if (disk_ == nullptr || own_.peer_incarnation != 0 || peer.age <= age()) return false;
+  const Duration unwatched = unserved + peer.longest_freeze - age();
+  const bool may_have_one = peer.lock == own_.peer_lock
+                                ? std::min(unwatched, own_.downtime) >= kLease
+                                : peer.longest_freeze > Duration{} || unwatched >= kMaxFreezeWithoutLease;
+  if (!may_have_one) return false;
+  if (const Time opened = clock_.now() - peer.age; youngest_.incarnation == 0 || opened > youngest_.time)
+    youngest_ = {peer.incarnation, opened};
+  const int turn = peer.incarnation == youngest_.incarnation ? 1 : 2;
+  return clock_.awake() - opened_awake_ < turn * std::min(kHolderReturnsWithin, timeout_ / 4);
+}
+
+void Fence::revoke(const Credentials& peer) {
+  own_.peer_epoch = std::min(std::max(own_.peer_epoch, peer.epoch), kMaxCount - 2) + 1;
+  own_.peer_incarnation = 0;
+}
+
 Duration Fence::patience() const { return timeout_ < kForever ? timeout_ / 2 : kPatienceWithoutTimeout; }
 
 // Credentials that have waited out this end's freeze in a socket understate the peer's age, so only later ones count.
@@ -78,7 +97,7 @@ Fence::Verdict Fence::judge_own_lease(const Credentials& peer) {
 // A peer that has been frozen replaces the holder only if it is certainly the later of the two.
 Fence::Verdict Fence::judge_frozen_peer(const Credentials& peer, std::optional<Time> made_after) {
   if (is_superseded(peer)) return Verdict::peer_is_superseded;
-  if (has_lapsed(peer, present())) return Verdict::peer_has_lapsed;
+  if (has_lapsed(peer, present())) return judge_lapsed_peer(peer, made_after);
   if (disk_ == nullptr || own_.peer_lock == 0 || peer.incarnation == holder_.incarnation) return Verdict::admitted;
   if (may_be_older_than_holder(peer)) {
     const auto is_later = [&](Time made) { return made - with_drift(peer.age) >= holder_opened_by_; };
@@ -92,6 +111,16 @@ Fence::Verdict Fence::judge_frozen_peer(const Credentials& peer, std::optional<T
   const bool must_wait = is_holder_recalled_ && peer.age > age() &&
                          clock_.awake() - opened_awake_ < std::min(kHolderReturnsWithin, timeout_ / 4);
   return must_wait ? Verdict::not_now : Verdict::admitted;
+}
+
+// This end may have forgotten the peer, and served its predecessor meanwhile.
+Fence::Verdict Fence::judge_lapsed_peer(const Credentials& peer, std::optional<Time> made_after) const {
+  const auto is_successor = [&](Time made) {
+    return own_.peer_incarnation != 0 && peer.incarnation != own_.peer_incarnation && peer.epoch >= own_.peer_epoch &&
+           made - with_drift(peer.age) >= holder_opened_by_;
+  };
+  if (!is_successor(made_after.value_or(clock_.now()))) return Verdict::peer_has_lapsed;
+  return made_after ? Verdict::successor_has_lapsed : Verdict::not_now;
 }
 
 // One that is older than the holder is a standby, and takes over once the holder has long been silent.
@@ -133,10 +162,11 @@ void Fence::make_holder(const Credentials& peer) {
   freezes_.on_new_peer();
   own_.peer_identity = peer.identity;
   if (disk_ == nullptr) return;
-  const bool may_be_a_successor = std::exchange(is_holder_presumed_, false) && peer.epoch == 0;
-  if (may_be_a_successor || (own_.peer_lock != 0 && own_.peer_lock != peer.lock)) {
+  const bool is_presumed = std::exchange(is_holder_presumed_, false);
+  const bool tells_of_holder = peer.has_moved && holder_.lock == 0;
+  if (((is_presumed || tells_of_holder) && peer.epoch == 0) || (own_.peer_lock != 0 && own_.peer_lock != peer.lock)) {
     // If nobody has served or confirmed the holder since this end was opened, its lease has been running out.
-    const Duration passed = is_holder_recalled_ && !can_vouch_for_recalled_holder()
+    const Duration passed = tells_of_holder || (is_holder_recalled_ && !can_vouch_for_recalled_holder())
                                 ? std::min(clock_.awake() - opened_awake_, peer.age)
                                 : Duration{};
     lease_expires_ = clock_.awake() - passed + kSuccessorsWait;

@@ -22,6 +22,7 @@ class Fence {
     peer_has_lapsed,     // The peer was frozen, and nobody can tell whether it has a successor.
     superseded,          // These two say the same of this end.
     lapsed,
+    successor_has_lapsed,  // The peer has lapsed, but it had replaced the holder, which must not go on either.
   };
 
   /// `disk` is null for an ephemeral stream, and `timeout` is the stream's.
@@ -38,6 +39,11 @@ class Fence {
   /// Checks the peer's credentials, which it made no earlier than `made_after`. A new incarnation is issued an epoch
   /// above `floor`. No holder has been served for the time `unserved`.
   Verdict admit(const Credentials& peer, std::optional<Time> made_after, uint64_t floor, Duration unserved);
+  /// Whether a peer that has not been served for this long may have a successor that this end has forgotten, and that
+  /// has not yet had time to find this end.
+  bool awaits_forgotten_successor(const Credentials& peer, Duration unserved);
+  /// Issues an epoch above the peer's and the holder's to nobody, which fences both.
+  void revoke(const Credentials& peer);
   /// Whether the peer is known to have been opened before the holder.
   bool is_superseded(const Credentials& peer);
   /// Whether each end last dealt with another state than the other's, so that their epochs say nothing of each other.
@@ -70,6 +76,7 @@ class Fence {
   Duration patience() const;
   bool may_be_older_than_holder(const Credentials& peer) const;
   Verdict judge_frozen_peer(const Credentials& peer, std::optional<Time> made_after);
+  Verdict judge_lapsed_peer(const Credentials& peer, std::optional<Time> made_after) const;
   Verdict judge_awake_peer(const Credentials& peer, Duration unserved);
   Verdict judge_own_lease(const Credentials& peer);
   Verdict exchange_epochs(const Credentials& peer, uint64_t floor);
@@ -94,7 +101,8 @@ class Fence {
   Time lease_expires_ = Time::min();  // This is measured by Clock::awake().
   Sighting dated_;                    // The holder that this incarnation has last dated, and when.
   Sighting elder_;                    // The last peer that was older than the holder, and its latest possible opening.
-  Sighting doubted_;                  // The last peer whose order with the holder was unclear, and since when.
+  Sighting youngest_;  // Of the peers that have been kept waiting for a forgotten successor, with its opening.
+  Sighting doubted_;   // The last peer whose order with the holder was unclear, and since when.
   std::optional<Time> lapsed_since_;  // This too is measured by Clock::awake().
 };
 

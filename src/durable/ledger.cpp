@@ -24,7 +24,8 @@ void Ledger::save(const Cursor& place, bool finished, const Fence& fence) {
                     .first_addresses = first_addresses,
                     .former_bytes = place.bytes < former_bytes_ ? former_bytes_ : 0,
                     .crc_bytes = crc_bytes,
-                    .issuer = own.incarnation & Cursor::kMaxIssuer});
+                    .issuer = own.incarnation & Cursor::kMaxIssuer,
+                    .lock = own.epoch != 0 ? own.lock : wanted().lock});
 }
 
 void Ledger::save_holder(const Fence& fence) {

@@ -30,13 +30,14 @@ struct SavedState {
   uint64_t former_bytes = 0;  // A sender had so many acknowledged before it forgot its digests.
   uint64_t crc_bytes = 0;     // The digest continues from an earlier release's CRC of so many bytes.
   uint64_t issuer = 0;        // That of the incarnation which saved this.
+  uint64_t lock = 0;          // That of the last incarnation which was admitted.
 
   bool is_possible() const { return highest_epoch < kMaxCount && peer_epoch < kMaxCount; }
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
           self.peer.receiver_name, self.is_in_doubt, self.holder, self.peer.address, self.first_addresses,
-          self.former_bytes, self.crc_bytes, self.issuer);
+          self.former_bytes, self.crc_bytes, self.issuer, self.lock);
     codec.require(self.is_possible());
   }
 };

@@ -86,8 +86,14 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   // One new sender must get its Answer before another may replace it, or two would replace each other for ever.
   const bool answer_pending = session_ != nullptr && settled_epoch() != own.peer_epoch;
   if (answer_pending && offer.credentials.incarnation != own.peer_incarnation) return reject(not_now);
+  if (fence_.awaits_forgotten_successor(offer.credentials, offer.unserved)) return reject(not_now);
   const auto made_after = offer.made_after != 0 ? std::optional(Time(Duration(offer.made_after))) : std::nullopt;
   const Fence::Verdict verdict = admit_peer(offer.credentials, made_after, durable_ ? 0 : ephemeral_epoch_);
+  if (verdict == Fence::Verdict::successor_has_lapsed && !is_over()) {
+    fence_.revoke(offer.credentials);
+    detach();
+    save_commit();
+  }
   if (!durable_) ephemeral_epoch_ = std::max(ephemeral_epoch_, own.peer_epoch);
   if (const std::string reason = reason_to_fence(verdict); !reason.empty()) return reset(ErrorCode::fenced, reason);
   return verdict == Fence::Verdict::admitted || reject(not_now);

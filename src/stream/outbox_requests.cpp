@@ -181,7 +181,8 @@ Offer Outbox::offer() const {
           .acknowledged_bytes = ledger_.bytes_ever_saved(),
           .name_is_unconfirmed = !flow_.destination().is_confirmed(),
           .same_address = last_address != 0 && last_address == address_checksum() ? peer() : std::nullopt,
-          .round = offer_round()};
+          .round = offer_round(),
+          .unserved = durable_ && !is_over() ? liveness_.unserved() : Duration{}};
 }
 
 Progress Outbox::progress() const {

@@ -27,13 +27,14 @@ Disk* disk_for(Context& context, const std::string& name, const StreamOptions& o
   return options.durable ? &context.disk : nullptr;
 }
 
-Credentials new_incarnation(Crypto& crypto, const SavedState& saved, bool durable) {
+Credentials new_incarnation(Context& context, const SavedState& saved, bool durable) {
   Credentials own{.highest_epoch = saved.highest_epoch, .peer_epoch = saved.peer_epoch};
-  crypto.randomize(std::as_writable_bytes(std::span(&own.incarnation, 1)));
+  context.platform.crypto.randomize(std::as_writable_bytes(std::span(&own.incarnation, 1)));
   own.incarnation |= 1;
   own.identity = saved.identity != 0 || !durable ? saved.identity : own.incarnation;
   own.peer_identity = saved.peer.identity;
   own.predecessor = saved.issuer;
+  own.has_moved = saved.lock != 0 && saved.lock != context.disk.lock();
   return own;
 }
 
@@ -52,7 +53,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       ledger_(
           disk_for(context, name_, options), name_, role, options.resume_from,
           [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
-      fence_(new_incarnation(context.platform.crypto, ledger_.saved(), durable_), ledger_.saved().holder, context.clock,
+      fence_(new_incarnation(context, ledger_.saved(), durable_), ledger_.saved().holder, context.clock,
              durable_ ? &context.disk : nullptr, timeout_),
       peer_role_(role == "sender" ? "receiver" : "sender"),
       watchdog_(context.clock, [this] { watch(); }),
@@ -136,7 +137,8 @@ Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, std::optional<Time
 
 std::string StreamEnd::reason_to_fence(Fence::Verdict verdict) const {
   if (verdict == Fence::Verdict::peer_is_superseded) return fmt::format("a later {} has taken over", peer_role_);
-  return verdict == Fence::Verdict::peer_has_lapsed ? fmt::format("the {} {}", peer_role_, kLapse) : "";
+  const bool has_lapsed = verdict == Fence::Verdict::peer_has_lapsed || verdict == Fence::Verdict::successor_has_lapsed;
+  return has_lapsed ? fmt::format("the {} {}", peer_role_, kLapse) : "";
 }
 
 void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }

@@ -35,11 +35,12 @@ struct Credentials {
   Duration earlier_watch{};    // See SavedHolder::watched.
   Duration longest_freeze{};   // See Freezes for these two.
   Duration since_freeze{};     // The time since the first long one began.
+  bool has_moved = false;      // Its state was in use under another lock, whose process may still live.
 
   static void fields(auto& self, auto& codec) {
     codec(self.incarnation, self.epoch, self.highest_epoch, self.peer_incarnation, self.peer_epoch, self.identity,
           self.peer_identity, self.predecessor, self.age, self.lock, self.peer_lock, self.downtime, self.earlier_watch,
-          self.longest_freeze, self.since_freeze);
+          self.longest_freeze, self.since_freeze, self.has_moved);
   }
 };
 
@@ -66,10 +67,12 @@ struct Offer {
   bool name_is_unconfirmed = false;     // The name server has not answered since this endpoint took the address.
   std::optional<Address> same_address;  // The name leads here, as it did when the credentials' peer was reached.
   Duration round{};                     // It may be repeated as rarely as this, unless it is Awaited.
+  Duration unserved{};                  // For this long, apart from freezes, no receiver has served the sender.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.name, self.durable, self.credentials, self.made_after, self.receiver_name,
-          self.knows_receiver, self.acknowledged_bytes, self.name_is_unconfirmed, self.same_address, self.round);
+          self.knows_receiver, self.acknowledged_bytes, self.name_is_unconfirmed, self.same_address, self.round,
+          self.unserved);
   }
 };
 

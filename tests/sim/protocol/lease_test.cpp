@@ -35,6 +35,19 @@ class Lease : public DeliveredStream {
     EXPECT_EQ(sender->acknowledged().messages, wanted);
     return time;
   }
+  /// Returns that sender, and the receiver's state from before its successor. The cut lasts.
+  std::pair<const SendStream*, sim::SimulatedDisk::Files> replace_a_sender_that_is_cut_off(bool has_attached) {
+    bed.filter = nullptr;
+    for (Machine* machine : {&a, &b, &other}) wipe(*machine);
+    has_attached ? deliver_all(kSeekable) : void(b.open_sink(kSeekable));
+    bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id() && packet.to != a.host.id(); };
+    const SendStream* predecessor = has_attached ? sender : &a.open_sender(b, kSeekable);
+    bed.run_for(1s);
+    const sim::SimulatedDisk::Files backup = b.host.disk().files();
+    sender = &other.open_sender(b, kSeekable);
+    deliver_more();
+    return {predecessor, backup};
+  }
 
   Machine& other = bed.add_machine();
 };
@@ -108,6 +121,65 @@ TEST_F(Lease, OpenBugAWipedReceiverServesAPredecessorThatWasCutOffOrBrieflyFroze
     a.host.resume();
     bed.run_for(1s);
     expect_known_fault(predecessor.state() == StreamState::flowing, "the predecessor holds the stream");
+  }
+}
+
+TEST_F(Lease, SuccessorThatIsStillThereComesBeforeAPredecessorThatWasCutOff) {
+  for (const bool had_attached : {false, true}) {
+    for (const Loss loss : kLosses) {
+      for (Duration downtime{}; downtime < 4s; downtime = 2 * downtime + 23ms) {
+        SCOPED_TRACE(testing::Message() << had_attached << ' ' << static_cast<int>(loss) << ' ' << to_string(downtime));
+        const auto [predecessor, backup] = replace_a_sender_that_is_cut_off(had_attached);
+        b.host.kill();
+        bed.filter = nullptr;
+        bed.run_for(downtime);
+        restart_after(loss, b, backup);
+        sink = &b.open_sink(kSeekable);
+        EXPECT_EQ(bed.run_until([sender = predecessor] { return sender->state() == StreamState::flowing; }, 1s),
+                  kForever);
+        deliver_more();
+      }
+    }
+  }
+}
+
+TEST_F(Lease, PredecessorThatAForgetfulPeerServesEndsWhenItsSuccessorWakes) {
+  for (const bool had_attached : {false, true}) {
+    for (const Loss loss : {Loss::restore, Loss::wipe}) {
+      for (const Duration freeze : {2s, 6s}) {
+        SCOPED_TRACE(testing::Message() << had_attached << ' ' << static_cast<int>(loss) << ' ' << to_string(freeze));
+        const auto [predecessor, backup] = replace_a_sender_that_is_cut_off(had_attached);
+        other.host.pause();
+        b.host.kill();
+        bed.filter = nullptr;
+        bed.run_for(freeze - 1s);
+        restart_after(loss, b, backup);
+        b.open_sink(kSeekable);
+        bed.run_for(1s);
+        other.host.resume();
+        bed.run_for(1s);
+        EXPECT_EQ(failure_of(*predecessor), ErrorCode::fenced);
+        EXPECT_EQ(failure_of(*sender), freeze < 3s ? std::nullopt : std::optional(ErrorCode::fenced));
+      }
+    }
+  }
+}
+
+TEST_F(Lease, SuccessorWithACopiedStateWaitsThoughItsPeerKnowsNoHolder) {
+  for (const bool is_sender : {true, false}) {
+    for (const bool is_copied : {true, false}) {
+      start_afresh();
+      Machine& own = is_sender ? a : b;
+      is_copied ? own.host.pause() : own.restart();
+      replace_disk(other, own.host.disk().files());
+      wipe(is_sender ? b : a);
+      Machine& receiving = is_copied && !is_sender ? other : b;
+      receiving.open_sink(kSeekable);
+      sender = &(is_copied && is_sender ? other : a).open_sender(receiving, kSeekable);
+      const Duration time = deliver_more();
+      EXPECT_EQ(time > 3s, is_copied) << is_sender;
+      EXPECT_LT(time, is_copied ? 4s : 100ms);
+    }
   }
 }
 

@@ -153,6 +153,7 @@ TEST_F(Waits, OfASenderThatFlushesEachStepEndAfterBothRestart) {
   b.restart();
   sink = &b.open_sink(kHasty);
   restart_on_empty_disk();
+  bed.run_for(3250ms);  // A rebooted receiver waits out its predecessor's lease.
   for (const std::vector<std::byte>& message : messages) EXPECT_TRUE(flushes(message));
 }
 
