@@ -69,7 +69,7 @@ def join(timeout: timedelta) -> None:
 def main() -> None:
     torch.set_num_threads(1)
     founders, timeout = len(plan["founders"]), timedelta(seconds=plan["options"]["timeout"])
-    trainer = Trainer()
+    trainer = Trainer(has_state=process < founders)
     if process < founders:
         store = dist.FileStore(str(folder / "store"))
         store.set(f"started {process}", "")
@@ -79,11 +79,13 @@ def main() -> None:
         join(timeout)
         try:
             trainer.train(sys.maxsize, founders)
+        except SystemExit as reason:  # The ranks that had the weights are gone.
+            note("gave up", text=str(reason))
         except dist.DistError as error:
             name = next((name for words, name in ERRORS.items() if words in str(error)), type(error).__name__)
             note("out", error=name, text=str(error))
         dist.destroy_process_group()
-        trainer = Trainer()
+        trainer = Trainer(has_state=False)
 
 
 main()
