@@ -1,4 +1,4 @@
-"""Compares what `taketurns status` says of real processes with the truth. It needs root, and takes a minute.
+"""Compares what `taketurns status` says of real processes with the truth. It needs root, and takes three minutes.
 
 usage: accuracy.py [CASE]...
 """
@@ -114,5 +114,6 @@ def play(name: str) -> None:
                 process.kill()
 
 
-with ThreadPoolExecutor(len(CASES)) as pool:
+# More at once would make even a lone job's rate uneven.
+with ThreadPoolExecutor(3) as pool:
     list(pool.map(play, sys.argv[1:] or CASES))

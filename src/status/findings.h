@@ -55,7 +55,7 @@ struct Pause {
 
 /// The gaps between a rank's spans.
 std::vector<Pause> pauses_between(const std::vector<Span>& spans);
-/// The gaps in its sending that are long enough to be its computing.
+/// The gaps in its sending that are long enough to be its computing, and are not spent waiting for other ranks.
 std::vector<Pause> long_pauses(const Rank& rank);
 
 }  // namespace taketurns::status

@@ -40,6 +40,24 @@ struct Series {
 
 size_t tick_at(double time) { return static_cast<size_t>(std::clamp((time + kWindow) / kTick, 0.0, double{kTicks})); }
 
+// A rank that sends, waits for a straggler and sends again seems to have two bursts. The straggler has one.
+double period_of(const Job& job) {
+  std::vector<double> rates;
+  for (const Rank& rank : job.ranks) {
+    double bytes = 0;
+    for (const Span& span : rank.sending) bytes += span.bytes;
+    rates.push_back(bytes > 0 ? bytes / std::max(kTick, rank.sampled - rank.sending.front().start) : 0);
+  }
+  const double top_rate = std::ranges::max(rates);
+  double longest = 0;
+  for (size_t index = 0; index < rates.size(); ++index) {
+    if (rates[index] < top_rate / 2) continue;
+    if (const std::vector<Pause> pauses = long_pauses(job.ranks[index]); pauses.size() > 1)
+      longest = std::max(longest, (pauses.back().end - pauses.front().end) / static_cast<double>(pauses.size() - 1));
+  }
+  return longest > 0 ? longest : 1;
+}
+
 Series series_of(const Job& job) {
   Series series;
   const Rank& busiest = *std::ranges::max_element(job.ranks, {}, [](const Rank& rank) { return rank.sending.size(); });
@@ -69,9 +87,7 @@ Series series_of(const Job& job) {
     if (series.sends(at)) rates.emplace_back(series.rate(at), series.ticks[at].bytes);
   }
   series.top_rate = weighted_quantile(std::move(rates), kTopQuantile);
-  const std::vector<Pause> pauses = long_pauses(busiest);
-  series.period =
-      pauses.size() < 2 ? 1 : (pauses.back().end - pauses.front().end) / static_cast<double>(pauses.size() - 1);
+  series.period = period_of(job);
   return series;
 }
 

@@ -100,12 +100,25 @@ Finding blame(const Job& job, const Hosts& hosts, Kind kind, const std::vector<s
 }
 
 std::optional<Finding> find_lossy(const Job& job, const Hosts& hosts, std::vector<Path> paths, size_t most_ends) {
-  double worst = 0;
-  for (const Path& path : paths) worst = std::max(worst, path.lost >= kMinLostBytes ? path.lost / path.bytes : 0);
+  const auto loss = [](const Path& path) { return path.lost >= kMinLostBytes ? path.lost / path.bytes : 0; };
+  std::ranges::sort(paths, std::greater(), loss);
+  const double worst = paths.empty() ? 0 : loss(paths.front());
   if (worst < kMinLoss) return std::nullopt;
-  std::erase_if(paths, [worst](const Path& path) { return path.lost < worst / 4 * path.bytes; });
-  const std::vector<size_t> ends = common_ends(paths);
-  if (ends.empty() || ends.size() > most_ends) return std::nullopt;
+  // Healthy paths lose a little too, so only the worst are asked for their common host.
+  std::vector<Path> lossy;
+  std::vector<size_t> ends;
+  for (const Path& path : paths) {
+    lossy.push_back(path);
+    if (loss(path) < worst / 4 || common_ends(lossy).empty()) break;
+    ends = common_ends(lossy);
+  }
+  Path rest{};
+  for (const Path& path : paths) {
+    if (std::ranges::all_of(ends, [&](size_t end) { return end == path.from || end == path.to; })) continue;
+    rest.bytes += path.bytes;
+    rest.lost += path.lost;
+  }
+  if (ends.size() > most_ends || rest.lost > worst / 4 * rest.bytes) return std::nullopt;
   return blame(job, hosts, Kind::lossy_nic, ends,
                fmt::format("loses {:.1f}% of its packets", 100 * worst / (1 + worst)));
 }
@@ -170,7 +183,7 @@ std::vector<Finding> find_bad_nics(const Job& job, bool meets_others) {
   std::vector<Finding> findings;
   const std::optional<Finding> lossy = find_lossy(job, hosts, paths, meets_others ? 1 : 2);
   std::optional<Finding> slow = find_stated_slow(job, hosts, paths);
-  if (!slow && !lossy && !meets_others) slow = find_slow(job, hosts, paths, 2);
+  if (!slow && !meets_others) slow = find_slow(job, hosts, paths, 2);
   if (lossy) findings.push_back(*lossy);
   if (slow) findings.push_back(*slow);
   return findings;

@@ -63,6 +63,9 @@ std::string draw(const Report& report, const std::vector<size_t>& jobs, const Ti
       });
     };
     rows.push_back({fmt::format("{:.24}", job.name), is_sending, report.sharing.traffic[index].shared_part > 0});
+    for (const Rank& rank : job.ranks) {
+      for (const Span& span : rank.sending) rows.back().moments.push_back((span.start + span.end) / 2);
+    }
   }
   return draw_timeline(rows, to - kPeriodsShown * period, to, style);
 }

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <map>
 
 #include "status/findings.h"
 
@@ -31,6 +32,7 @@ struct Lateness {
 double busy_between(const std::vector<Span>& spans, double from, double to) {
   double busy = 0;
   for (const Span& span : spans) {
+    if (span.start >= to) break;
     const double common = std::min(span.end, to) - std::max(span.start, from);
     if (common > 0) busy += span.busy * common / (span.end - span.start);
   }
@@ -114,22 +116,41 @@ std::vector<Lateness> lateness_in_flows(const Job& job, double window) {
   return all;
 }
 
+struct Estimate {
+  double mean = 0;
+  double variance = 0;  // Of the mean.
+};
+
 // Winsorizing keeps a rare long delay, such as a checkpoint's, from either making or hiding a straggler.
-std::optional<double> usual_delay(const Lateness& lateness) {
-  const std::vector<double>& samples = lateness.samples;
-  if (samples.size() < kMinSamples || lateness.computing <= 0) return std::nullopt;
+Estimate winsorized(const std::vector<double>& samples) {
+  constexpr double kCut = 0.15;
   const auto count = static_cast<double>(samples.size());
-  const double low = quantile(samples, 0.15), high = quantile(samples, 0.85);
-  double mean = 0, variance = 0;
+  const double low = quantile(samples, kCut), high = quantile(samples, 1 - kCut);
+  double mean = 0, squares = 0;
   for (const double sample : samples) mean += std::min(std::max(sample, low), high) / count;
-  for (const double sample : samples)
-    variance += std::pow(std::min(std::max(sample, low), high) - mean, 2) / (count - 1);
-  const double standard_error = std::sqrt(variance / count) / 0.7;
-  const bool stands_out = quantile(samples, 1 - kMinLatePart) > 0 && mean > kMinScore * standard_error;
-  const double delay = mean * count;
-  if (!stands_out || delay < kMinSlowness * lateness.computing || delay < kMinCost * lateness.window)
-    return std::nullopt;
-  return delay;
+  for (const double sample : samples) squares += std::pow(std::min(std::max(sample, low), high) - mean, 2);
+  return {mean, squares / (count - 1) / count / std::pow(1 - 2 * kCut, 2)};
+}
+
+/// By rank, how much longer than its peers it computes, or zero if that may be chance.
+std::vector<double> slowness_of(const std::vector<Lateness>& all) {
+  std::map<size_t, Estimate> estimates;
+  double variances = 0;
+  for (size_t index = 0; index < all.size(); ++index) {
+    if (all[index].samples.size() >= kMinSamples && all[index].computing > 0)
+      variances += (estimates[index] = winsorized(all[index].samples)).variance;
+  }
+  std::vector<double> slowness(all.size());
+  for (const auto& [index, own] : estimates) {
+    const Lateness& lateness = all[index];
+    // Among many ranks, the few samples of one agree by chance. So none counts as steadier than its job.
+    const double error = std::sqrt(std::max(own.variance, variances / static_cast<double>(estimates.size())));
+    const bool stands_out = quantile(lateness.samples, 1 - kMinLatePart) > 0 && own.mean > kMinScore * error;
+    const double delay = own.mean * static_cast<double>(lateness.samples.size());
+    if (stands_out && delay >= kMinSlowness * lateness.computing && delay >= kMinCost * lateness.window)
+      slowness[index] = delay / lateness.computing;
+  }
+  return slowness;
 }
 
 }  // namespace
@@ -144,7 +165,9 @@ std::vector<Pause> long_pauses(const Rank& rank) {
   std::ranges::sort(lengths);
   lengths.resize(lengths.size() - std::min(kRarePauses, lengths.size() / 4));
   const double least = std::max(kMinPause, weighted_quantile(lengths, 0.75) / 4);
-  std::erase_if(pauses, [least](const Pause& pause) { return pause.length() < least; });
+  std::erase_if(pauses, [&](const Pause& pause) {
+    return pause.length() < least || busy_between(rank.waiting, pause.start, pause.end) > 0.9 * pause.length();
+  });
   return pauses;
 }
 
@@ -152,9 +175,7 @@ std::vector<Finding> find_stragglers(const Job& job) {
   const bool has_groups = std::ranges::any_of(job.ranks, [](const Rank& rank) { return !rank.waiting.empty(); });
   for (const double window : kWindows) {
     const std::vector<Lateness> all = has_groups ? lateness_in_groups(job, window) : lateness_in_flows(job, window);
-    std::vector<double> slowness;
-    slowness.reserve(all.size());
-    for (const Lateness& each : all) slowness.push_back(usual_delay(each).value_or(0) / std::max(each.computing, 1e-9));
+    const std::vector<double> slowness = slowness_of(all);
     const double worst = std::ranges::max(slowness);
     if (worst <= 0) continue;
     // Nobody waits for a rank that is far less late than the last.

@@ -67,9 +67,14 @@ std::string draw_timeline(const std::vector<TimelineRow>& rows, double from, dou
   std::string text;
   for (size_t row = 0; row < rows.size(); ++row) {
     text += fmt::format("  {:{}}", rows[row].name, margin - 2);
+    std::vector<Mark> least(cells, Mark::computing);
+    for (const double moment : rows[row].moments) {
+      const double place = (moment - from) / (to - from) * static_cast<double>(cells);
+      if (place >= 0 && place < static_cast<double>(cells)) least[static_cast<size_t>(place)] = Mark::alone;
+    }
     for (size_t cell = 0; cell < cells; ++cell) {
       const Mark sending = senders[cell] > 1 && rows[row].shares_link ? Mark::overlapping : Mark::alone;
-      text += draw(is_sending[row][cell] ? sending : Mark::computing, style);
+      text += draw(is_sending[row][cell] ? sending : least[cell], style);
     }
     text += '\n';
   }

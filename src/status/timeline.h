@@ -21,6 +21,8 @@ struct TimelineRow {
   std::string name;
   std::function<bool(double seconds)> is_sending;
   bool shares_link = true;  ///< With the other rows.
+  /// Times at which it sent. Their cells are marked, however short the burst.
+  std::vector<double> moments;
 };
 
 /// Draws a line for each row and an axis, between two times in seconds. Time that a row shares with another is marked.

@@ -43,6 +43,11 @@ TEST(Stragglers, ARankThatIsATenthSlowIsNamedAndAHealthyOneNever) {
   }
 }
 
+TEST(Stragglers, ChanceMakesNoneInALargeAndNoisyJob) {
+  for (unsigned seed = 0; seed < 150; ++seed)
+    EXPECT_EQ(verdict(ModelledJob{.size = 32, .jitter = 0.2, .seed = seed, .history = 30s}.files()), "") << seed;
+}
+
 TEST(Stalls, AShortWaitIsShownAndIsNoFault) {
   std::vector<Snapshot> files = waiting_for_rank_2(5s);
   EXPECT_EQ(verdict(files), "");
@@ -126,6 +131,13 @@ TEST(Nics, TheHostOnEveryBadPathIsNamed) {
   }
   EXPECT_EQ(verdict(slow), "slow_nic: rank 1 on h1");
   EXPECT_EQ(verdict(lossy), "lossy_nic: rank 1 on h1");
+}
+
+TEST(Nics, SomeLossElsewhereDoesNotHideALossyHost) {
+  std::vector<Snapshot> files = ModelledJob{.size = 6}.files();
+  for (const int sender : {0, 1}) peer(files[sender]).recent.lost_without_queue = Bytes(1'000'000);
+  peer(files[3]).recent.lost_without_queue = Bytes(400'000);
+  EXPECT_EQ(verdict(files), "lossy_nic: rank 1 on h1");
 }
 
 TEST(Nics, LossOnEveryPathIsNoHostsFault) {

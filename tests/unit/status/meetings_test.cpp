@@ -82,5 +82,28 @@ TEST(Meetings, JobsThatNeverSendTogetherMayBeTakingTurns) {
   EXPECT_NEAR(sharing.traffic[0].period, 0.2, 0.001);
 }
 
+/// Rank 0 sends for 1 ms, waits for the straggler, and sends with it.
+std::vector<Snapshot> with_straggler() {
+  std::vector<Snapshot> files = ModelledJob{.size = 2, .history = 0s}.files();
+  for (Time start = kSampled - kPlayed; start < kSampled; start += 300ms) {
+    for (const auto& [rank, time] : {std::pair(0, start), {0, start + 100ms}, {1, start + 100ms}})
+      files[rank].endpoints[0].sending.push_back({time, time + 1ms, 1ms, Bytes(rank == 0 ? 500'000 : 1'000'000)});
+  }
+  return files;
+}
+
+TEST(Traffic, AStragglerDoesNotSplitAnIterationInTwo) {
+  std::vector<Snapshot> files = with_straggler();
+  const Traffic traffic = read(files).sharing.traffic.at(0);
+  EXPECT_NEAR(traffic.period, 0.3, 0.001);
+  EXPECT_NEAR(traffic.burst_bytes, 2e6, 4e4);
+}
+
+TEST(Traffic, TheTimeLineShowsBurstsThatAreShorterThanACell) {
+  std::vector<Snapshot> files = with_straggler();
+  const std::string text = to_text(read(files), {});
+  EXPECT_GE(std::ranges::count(text.substr(0, text.rfind(". computing")), '#'), 7) << text;
+}
+
 }  // namespace
 }  // namespace taketurns::status

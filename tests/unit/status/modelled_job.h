@@ -22,6 +22,7 @@ struct ModelledJob {
   double jitter = 0.02;
   int slow_rank = -1;  ///< It computes for a tenth longer.
   unsigned seed = 1;
+  Duration history = 100s;
   Duration stopped_for{};
 
   std::vector<Snapshot> files() const {
@@ -54,10 +55,10 @@ struct ModelledJob {
     std::mt19937 random(seed);
     std::normal_distribution<double> noise(1, jitter);
     std::vector<SegmentLog> logs(size);
-    for (Time start = kSampled - 100s; start < kSampled - stopped_for - 500ms;) {
+    for (Time start = kSampled - history; start < kSampled - stopped_for - 500ms;) {
       Time last = start;
       for (int rank = 0; rank < size; ++rank) {
-        const Time call = start + from_seconds((rank == slow_rank ? 0.22 : 0.2) * noise(random));
+        const Time call = start + from_seconds((rank == slow_rank ? 0.22 : 0.2) * std::max(noise(random), 0.0));
         logs[rank].update(call, 1);
         last = std::max(last, call);
       }
