@@ -20,8 +20,9 @@ constexpr Duration kHistory = 120s;
 constexpr Duration kHalfWindow = 15s;
 // A loss is noticed and repaired within this long of the queue that caused it.
 constexpr Duration kQueueMemory = 50ms;
+// A longer time without an ack is a pause of either end, and says nothing of the path's rate.
+constexpr Duration kMaxAckGap = 100ms;
 constexpr size_t kMaxClosedGroups = 4;
-constexpr size_t kMaxNamedPeers = 1 << 17;
 
 }  // namespace
 
@@ -84,7 +85,7 @@ void Meter::on_flow(Flow& flow, const FlowReading& reading) {
   const TrafficCounts counts{.delivered = reading.delivered,
                              .retransmitted = repeated,
                              .lost_without_queue = flow.high_queue < queue_budget_ / 2 ? repeated : Bytes(),
-                             .busy = flow.busy_streams > 0 ? now - flow.updated : Duration()};
+                             .busy = flow.busy_streams > 0 ? std::min(now - flow.updated, kMaxAckGap) : Duration()};
   flow.unreported += counts;
   flow.updated = now;
   flow.busy_streams += reading.change;

@@ -25,6 +25,13 @@ struct Tick {
   float bytes = 0;
 };
 
+/// As in Traffic.
+struct Rhythm {
+  double period = 0;
+  double jitter = 0;
+  double phase = 0;
+};
+
 /// A job's sending on a grid of times that all jobs share. It is known from `first` up to `end`.
 struct Series {
   double rate(size_t at) const { return ticks[at].bytes / (ticks[at].busy * kTick); }
@@ -35,13 +42,22 @@ struct Series {
   size_t first = 0;
   size_t end = 0;
   double top_rate = 0;
-  double period = 0;
+  Rhythm rhythm;
 };
 
 size_t tick_at(double time) { return static_cast<size_t>(std::clamp((time + kWindow) / kTick, 0.0, double{kTicks})); }
 
+Rhythm rhythm_of(const std::vector<Pause>& pauses) {
+  constexpr double kDeviationsBetweenQuartiles = 1.349;
+  std::vector<double> lengths(pauses.size());
+  std::ranges::transform(pauses, lengths.begin(), &Pause::length);
+  const double period = (pauses.back().end - pauses.front().end) / static_cast<double>(pauses.size() - 1);
+  return {period, (quantile(lengths, 0.75) - quantile(lengths, 0.25)) / kDeviationsBetweenQuartiles,
+          period + std::fmod(pauses.back().end, period)};
+}
+
 // A rank that sends, waits for a straggler and sends again seems to have two bursts. The straggler has one.
-double period_of(const Job& job) {
+Rhythm rhythm_of(const Job& job) {
   std::vector<double> rates;
   for (const Rank& rank : job.ranks) {
     double bytes = 0;
@@ -49,13 +65,14 @@ double period_of(const Job& job) {
     rates.push_back(bytes > 0 ? bytes / std::max(kTick, rank.sampled - rank.sending.front().start) : 0);
   }
   const double top_rate = std::ranges::max(rates);
-  double longest = 0;
+  std::optional<Rhythm> slowest;
   for (size_t index = 0; index < rates.size(); ++index) {
     if (rates[index] < top_rate / 2) continue;
-    if (const std::vector<Pause> pauses = long_pauses(job.ranks[index]); pauses.size() > 1)
-      longest = std::max(longest, (pauses.back().end - pauses.front().end) / static_cast<double>(pauses.size() - 1));
+    const std::vector<Pause> pauses = long_pauses(job.ranks[index]);
+    if (pauses.size() < 2) continue;
+    if (const Rhythm own = rhythm_of(pauses); !slowest || own.period > slowest->period) slowest = own;
   }
-  return longest > 0 ? longest : 1;
+  return slowest.value_or(Rhythm{.period = 1});
 }
 
 Series series_of(const Job& job) {
@@ -87,7 +104,7 @@ Series series_of(const Job& job) {
     if (series.sends(at)) rates.emplace_back(series.rate(at), series.ticks[at].bytes);
   }
   series.top_rate = weighted_quantile(std::move(rates), kTopQuantile);
-  series.period = period_of(job);
+  series.rhythm = rhythm_of(job);
   return series;
 }
 
@@ -117,7 +134,7 @@ Relation relate(const Series& a, const Series& b) {
   if (overlap_enough) return both_fast < 0.3 * fast_by_chance ? Relation::meet : Relation::none;
   const auto length = static_cast<double>(end - first);
   const double by_chance = a_sends * b_sends / length;
-  const double bursts = length * kTick / std::max(a.period, b.period);
+  const double bursts = length * kTick / std::max(a.rhythm.period, b.rhythm.period);
   const bool would_have_met = bursts * (a_sends + b_sends) / length > 5;
   return would_have_met && both < 0.25 * by_chance && both_fast <= 0.3 * fast_by_chance ? Relation::avoid
                                                                                         : Relation::none;
@@ -148,8 +165,10 @@ Traffic traffic_of(const Series& own, const std::vector<const Series*>& rivals) 
   const double window = static_cast<double>(end - own.first) * kTick;
   const double rate =
       std::max(alone.bytes > 0.05 * all.bytes ? alone.bytes / alone.busy : own.top_rate, all.bytes / all.busy);
-  return {.period = own.period,
-          .burst_bytes = all.bytes * own.period / window,
+  return {.period = own.rhythm.period,
+          .jitter = own.rhythm.jitter,
+          .phase = own.rhythm.phase,
+          .burst_bytes = all.bytes * own.rhythm.period / window,
           .sending_part = all.busy / window,
           .shared_part = (all.busy - alone.busy) / window,
           .lost_part = std::max(exposed.busy - exposed.bytes / rate, 0.0) / window,

@@ -49,9 +49,10 @@ std::string to_scenario(const Report& report) {
     const double compute = std::max(0.0, own.period * (1 - own.lost_part) - own.burst_bytes / own.rate_alone);
     jobs += fmt::format(
         "\n[[job]]\nname = {0}\nworkers = [\"left{1}\", \"right{1}\"]\npattern = \"pairs\"\nnic = \"{2:.3f}Mbit\"\n"
-        "compute = \"{3:.3f}ms\"\njitter = \"{4:.3f}ms\"\nburst = \"{5:.0f}B\"\n",
-        scenario_name(report.jobs[job].name, names), link, own.rate_alone * 8e-6, compute * 1e3, compute * 10,
-        own.burst_bytes);
+        "compute = \"{3:.3f}ms\"\njitter = \"{4:.3f}ms\"\nburst = \"{5:.0f}B\"\nstart = \"{6:.3f}ms\"\n",
+        scenario_name(report.jobs[job].name, names), link, own.rate_alone * 8e-6, compute * 1e3,
+        std::min(own.jitter, compute) * 1e3, own.burst_bytes,
+        std::fmod(own.phase + own.period - compute, own.period) * 1e3);
   }
   if (jobs.empty())
     throw Error(ErrorCode::invalid_argument, "no job has used the network in the last minute, so there is no scenario");

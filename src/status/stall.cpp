@@ -203,6 +203,7 @@ Stall find_stall(const Job& job) {
     return job.ranks[index].is_stale() && job.ranks[index].written < still->since - kStaleAfter;
   };
   if (!std::ranges::all_of(stall.awaited, is_unknown)) std::erase_if(stall.awaited, is_unknown);
+  if (Ranks unheard = unheard_ranks(job, still->since); !unheard.empty()) stall.awaited = std::move(unheard);
   // One that goes on working with others is awaited by a spare thread or a spare rank, which holds nothing up.
   const auto is_working = [&](size_t index) {
     const Rank& rank = job.ranks[index];

@@ -4,7 +4,7 @@
 # The same is tried for a sender that waits in flush() for bytes with no owner.
 # CONTROL=1 closes the stream in place of the endpoint.
 . "$(dirname "$0")/../lib/probe.sh"
-[ "$(nproc)" -ge 3 ] || { echo "this needs three cores"; exit 2; }
+[ "$(env -u OMP_NUM_THREADS nproc)" -ge 3 ] || { echo "this needs three cores"; exit 2; }
 ip link set lo mtu 9000
 build <<'CPP'
 constexpr size_t kSize = 256 << 20;

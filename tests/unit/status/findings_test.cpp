@@ -62,6 +62,21 @@ TEST(Stalls, ARankWhoseFileStoppedWithTheJobIsSilent) {
   EXPECT_EQ(verdict(files), "silent: rank 2 on h2");
 }
 
+TEST(Stalls, WithoutGroupsTheRankThatDoesNotAnswerIsAwaitedAndThenBlamed) {
+  for (const Duration wait : {5s, 16s}) {
+    std::vector<Snapshot> files = ModelledJob{.history = 0s}.files();
+    for (Snapshot& file : files) {
+      file.endpoints[0].groups.clear();
+      file.endpoints[0].expects_data = true;
+      file.endpoints[0].sending = {{kSampled - wait - 1s, kSampled - wait, 1s, Bytes(1000)}};
+    }
+    age(files[2], wait);
+    peer(files[1]).is_silent = true;
+    EXPECT_EQ(read(files).stalls[0].awaited, std::vector<size_t>{2});
+    EXPECT_EQ(verdict(files), wait < 15s ? "" : "silent: rank 2 on h2");
+  }
+}
+
 TEST(Stalls, ARankWithOnlyABadDiskIsNotBlamed) {
   std::vector<Snapshot> healthy = ModelledJob().files(), hung = waiting_for_rank_2(16s);
   age(healthy[1], 90s);
@@ -138,6 +153,16 @@ TEST(Nics, SomeLossElsewhereDoesNotHideALossyHost) {
   for (const int sender : {0, 1}) peer(files[sender]).recent.lost_without_queue = Bytes(1'000'000);
   peer(files[3]).recent.lost_without_queue = Bytes(400'000);
   EXPECT_EQ(verdict(files), "lossy_nic: rank 1 on h1");
+}
+
+TEST(Nics, APeersPauseDoesNotCountAsTimeOnThePath) {
+  Clock clock(kSampled);
+  Meter meter(clock, 1ms);
+  Meter::Flow flow;
+  meter.on_flow(flow, {.change = 1});
+  clock.advance(kSampled + 10s);
+  meter.on_flow(flow, {.change = -1, .delivered = Bytes(1000)});
+  EXPECT_EQ(flow.unreported.busy, 100ms);
 }
 
 TEST(Nics, LossOnEveryPathIsNoHostsFault) {

@@ -92,6 +92,14 @@ std::vector<Snapshot> with_straggler() {
   return files;
 }
 
+TEST(Traffic, HasTheJobsOwnJitterAndPhase) {
+  std::vector<Sender> jobs{{0, 0.1, 0.02}};
+  std::vector<Snapshot> files = play(jobs, 1);
+  EXPECT_NEAR(read(files).sharing.traffic.at(0).jitter, 0.015, 0.003);
+  files = with_straggler();
+  EXPECT_NEAR(read(files).sharing.traffic.at(0).phase, 0.1, 0.001);
+}
+
 TEST(Traffic, AStragglerDoesNotSplitAnIterationInTwo) {
   std::vector<Snapshot> files = with_straggler();
   const Traffic traffic = read(files).sharing.traffic.at(0);
