@@ -33,7 +33,7 @@ struct ForwarderOptions {
 };
 
 /// Datagrams of `stride` bytes for a worker, of which the last may be shorter and was due at `due`.
-struct Delivery {
+struct ForwardedBatch {
   WorkerId source = 0;
   WorkerId target = 0;
   PortPair ports;
@@ -47,7 +47,7 @@ class ForwarderOutput {
  public:
   virtual ~ForwarderOutput() = default;
   virtual Time now() = 0;
-  virtual void deliver(std::span<const Delivery> deliveries) = 0;
+  virtual void deliver(std::span<const ForwardedBatch> deliveries) = 0;
   virtual void relay(PartId part, ByteSpan bundle) = 0;
   /// The size past which a bundle for `part` takes no further packet.
   virtual size_t bundle_limit(PartId part) = 0;
@@ -143,7 +143,7 @@ class Forwarder {
   Timeline on_links_;
   Timeline arriving_;
   std::deque<Timed> coalescing_;  // When to stop waiting for the rest of each batch.
-  std::vector<Delivery> deliveries_;
+  std::vector<ForwardedBatch> deliveries_;
   std::vector<iovec> pieces_;  // The datagrams of deliveries_. Never reallocated.
   uint64_t order_ = 0;
   Time earliest_ = Time::min();

@@ -167,7 +167,7 @@ Duration SwitchProcess::real_time_played() const {
   return std::chrono::steady_clock::now() - clock_.to_real(setup_.origin);
 }
 
-void SwitchProcess::deliver(std::span<const Delivery> deliveries) {
+void SwitchProcess::deliver(std::span<const ForwardedBatch> deliveries) {
   for (size_t index = 0; index < deliveries.size(); ++index) {
     const auto& [source, target, ports, datagrams, stride, due, switches] = deliveries[index];
     if (const std::optional<uint16_t> port = slots_.port_of(target, ports.target)) {
@@ -179,7 +179,7 @@ void SwitchProcess::deliver(std::span<const Delivery> deliveries) {
     outgoing_.clear();
   }
   const Time sent = now();
-  for (const Delivery& delivery : deliveries) {
+  for (const ForwardedBatch& delivery : deliveries) {
     const auto held_it_up = [&](const Event* pause) {
       return is_backlog_of(*pause, delivery.due - setup_.origin, sent - setup_.origin);
     };

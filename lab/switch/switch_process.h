@@ -69,7 +69,7 @@ class SwitchProcess : ForwarderOutput {
   };
 
   Time now() override;
-  void deliver(std::span<const Delivery> deliveries) override;
+  void deliver(std::span<const ForwardedBatch> deliveries) override;
   void relay(PartId part, ByteSpan bundle) override;
   size_t bundle_limit(PartId part) override;
   void record(size_t interval, const LinkSample& sample) override;

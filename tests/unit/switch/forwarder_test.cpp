@@ -78,7 +78,7 @@ class Network : ForwarderOutput {
 
  private:
   Time now() override { return now_; }
-  void deliver(std::span<const Delivery> batches) override {
+  void deliver(std::span<const ForwardedBatch> batches) override {
     for (const auto& [source, target, ports, pieces, stride, due, switches] : batches) {
       Arrival& delivery =
           deliveries.emplace_back(Arrival{source, target, {}, due - kOrigin, now_ - kOrigin, switches, ports});
