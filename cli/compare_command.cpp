@@ -135,11 +135,17 @@ GainEstimate play_cases(const std::vector<Case>& cases, const CompareOptions& op
 }
 
 void run_compare(const CompareOptions& options) {
+  if (options.out.empty()) throw CLI::ValidationError("--out", "it must name a folder");
   if (options.overrides.policy == LabPolicy::fair) {
     throw CLI::ValidationError("--policy", "it names what the jobs adopt in place of fair");
   }
   const Scenario everybody = options.load();
   sim::check_playable(everybody);
+  const auto fixed = static_cast<size_t>(std::ranges::count_if(everybody.jobs, &Job::has_own_policy));
+  if (fixed == everybody.jobs.size()) {
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("every job of {} has a policy of its own, so none is left to adopt one", everybody.name));
+  }
   Overrides fair = options.overrides;
   fair.policy = LabPolicy::fair;
   Overrides tcp = options.overrides;
@@ -164,6 +170,7 @@ void run_compare(const CompareOptions& options) {
   run_report(report);
   write_file(options.out / "estimate.json", estimate_json(estimate));
   fmt::print("\n{}", describe(estimate, everybody));
+  if (fixed > 0) fmt::print("In every row, {} of the {} jobs kept their own policy.\n", fixed, everybody.jobs.size());
 }
 
 }  // namespace

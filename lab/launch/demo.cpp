@@ -14,6 +14,7 @@ constexpr Duration kTimeDrawn = std::chrono::milliseconds(2000);
 struct Result {
   std::optional<SteadyState> rhythm;
   bool is_delivered = false;
+  bool kept_time = false;
 };
 
 Result play(const DemoLink& link, const Scenario& scenario, const std::filesystem::path& folder,
@@ -37,7 +38,7 @@ Result play(const DemoLink& link, const Scenario& scenario, const std::filesyste
     fmt::print("  The machine ran processes late, so these figures are worse than the transport's own.\n");
   const Audit verdicts = audit(run, figures);
   if (!verdicts.delivery_kept()) fmt::print("{}", summarize(run, figures, verdicts));
-  return {figures.rhythm, verdicts.delivery_kept()};
+  return {figures.rhythm, verdicts.delivery_kept(), kept_time};
 }
 
 }  // namespace
@@ -59,7 +60,9 @@ int play_demo(const DemoOptions& options) {
   const Result turns =
       play(link, link.scenario(LabPolicy::taketurns, options.duration), options.out / "taketurns", style);
 
-  if (fair.rhythm && turns.rhythm) {
+  if (!fair.kept_time || !turns.kept_time) {
+    fmt::print("\nThe machine was too busy for the two runs to be compared. Try again when it is idle.\n");
+  } else if (fair.rhythm && turns.rhythm) {
     const double saved = 1 - turns.rhythm->slowdown / fair.rhythm->slowdown;
     fmt::print("\nTaking turns made an iteration {:.0f}% {}, with no scheduler and no message between jobs.\n",
                100 * std::abs(saved), saved >= 0 ? "shorter" : "longer");

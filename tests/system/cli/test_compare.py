@@ -44,3 +44,14 @@ def test_the_estimate_plays_each_case_with_each_seed(tmp_path):
     assert second == pytest.approx(
         {case: json.loads(text)["whole_run_slowdown"] for case, text in figures.items()}, abs=1e-4
     )
+
+
+def test_jobs_with_a_policy_of_their_own_are_counted_and_some_must_have_none(tmp_path):
+    file = tmp_path / "jobs.toml"
+    file.write_text(SCENARIO + 'policy = "taketurns"\n')
+    command = [os.environ["TAKETURNS_PROGRAM"], "compare", file, "--out", tmp_path, "--seeds", "1"]
+    refused = subprocess.run(command, capture_output=True, text=True, timeout=600, check=False)
+    assert refused.returncode != 0 and "none is left to adopt" in refused.stderr
+
+    file.write_text(file.read_text() + SCENARIO[SCENARIO.index("[[job]]") :].replace('"job"', '"free"'))
+    assert "4 of the 8 jobs kept their own policy" in taketurns(*command[1:])
