@@ -56,11 +56,25 @@ def slowdown_of_part(jobs: Iterable[list[Iteration]], part: int, parts: int) -> 
     return slowdown(each for job in jobs for each in job[len(job) * part // parts : len(job) * (part + 1) // parts])
 
 
+def bystanders_of(outage: Outage, record: Record) -> list[list[Iteration]]:
+    return [job for job in record.values() if any(outage.start < i.start and i.end < outage.repair for i in job)]
+
+
+def watched_after(outage: Outage, job: list[Iteration]) -> list[Iteration]:
+    return [each for each in job if outage.repair < each.end < outage.next_event]
+
+
+def rounds_after(outage: Outage, jobs: list[list[Iteration]]) -> list[tuple[Iteration, ...]]:
+    """Each job's first iteration after the repair, then each job's second, and so on while all have one."""
+    watched = [watched_after(outage, job) for job in jobs]
+    return list(zip(*filter(None, watched), strict=False))[:WATCHED_ITERATIONS]
+
+
 def recovery_from(outage: Outage, record: Record) -> Recovery | None:
     """None if there is no bystander to watch. The steady slowdown is that of their last third."""
-    bystanders = [job for job in record.values() if any(outage.start < i.start and i.end < outage.repair for i in job)]
-    watched = [[each for each in job if outage.repair < each.end < outage.next_event] for job in bystanders]
-    rounds = list(zip(*filter(None, watched), strict=False))[:WATCHED_ITERATIONS]
+    bystanders = bystanders_of(outage, record)
+    watched = [watched_after(outage, job) for job in bystanders]
+    rounds = rounds_after(outage, bystanders)
     if not rounds:
         return None
     limit = BACK_WITHIN * slowdown_of_part(bystanders, 2, 3)

@@ -59,6 +59,14 @@ def read_rows(path: Path) -> list[dict[str, str]]:
         return list(csv.DictReader(file))
 
 
+def read_record(folder: Path) -> Record:
+    record: Record = {}
+    for row in read_rows(folder / "bursts.csv"):
+        times = (float(row[name]) for name in ("compute_start", "burst_end", "alone"))
+        record.setdefault(row["job"], []).append(Iteration(*times))
+    return record
+
+
 def kept(path: Path, make: Callable[[], str]) -> str:
     """The file's text, which is made first if there is none."""
     if not path.exists():
@@ -128,10 +136,6 @@ class Simulator:
 
     def record(self, run: Run) -> Record:
         """One run at a time, on all the cores that it can use."""
-        record: Record = {}
         program = self.program if run.policy == OURS else self.baseline_program
         with played_folder(program, run, self.jobs) as (folder, _):
-            for row in read_rows(folder / "bursts.csv"):
-                times = (float(row[name]) for name in ("compute_start", "burst_end", "alone"))
-                record.setdefault(row["job"], []).append(Iteration(*times))
-        return record
+            return read_record(folder)

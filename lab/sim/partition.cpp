@@ -8,7 +8,10 @@
 namespace taketurns::sim {
 namespace {
 
-constexpr size_t kMaxShards = 16;
+constexpr size_t kMaxShards = 64;
+/// Each shard looks for mail from every other, so there are more than kFewShards only if each is this busy.
+constexpr size_t kFewShards = 16;
+constexpr double kManyCrossingsPerRound = 32;
 /// Shards meet after every link delay, which is worth it only if each has this much to do in between.
 constexpr double kMinCrossingsPerRound = 8;
 /// With fewer workers in each shard, the bursts in progress may all be in a few shards.
@@ -49,8 +52,11 @@ std::vector<ShardId> place_links(const Scenario& scenario, const Partition& part
 Partition partition(const Scenario& scenario) {
   Rate traffic;
   for (const Rate rate : offered_load(scenario).links) traffic = traffic + rate;
-  const double crossings_per_second = traffic.bytes_per_second() / static_cast<double>(scenario.mtu.count());
-  const double useful_shards = crossings_per_second * to_seconds(scenario.shortest_delay()) / kMinCrossingsPerRound;
+  const size_t unit = scenario.whole_batches ? kMaxBatchBytes / 2 : scenario.mtu.count();
+  const double crossings_per_second = traffic.bytes_per_second() / static_cast<double>(unit);
+  const double per_round = crossings_per_second * to_seconds(scenario.shortest_delay());
+  const double useful_shards = std::max(std::min(per_round / kMinCrossingsPerRound, static_cast<double>(kFewShards)),
+                                        per_round / kManyCrossingsPerRound);
   const size_t max_shards = std::clamp<size_t>(scenario.workers.size() / kMinWorkersPerShard, 1, kMaxShards);
 
   Partition result{.shards = static_cast<size_t>(std::clamp(useful_shards, 1.0, static_cast<double>(max_shards)))};
