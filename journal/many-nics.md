@@ -55,8 +55,8 @@ other. Link-local IPv6 addresses have neither fault, so they are preferred on su
 - PyTorch's store and NCCL's bootstrap do not fail over.
 - After the loss of a NIC that carried nearly everything, the flow meets the slow one at its old rate unless rates are stated, and pauses until the controller
   has come down. Scaling the rate by the share that is left should cure that, and was not tried.
-- Beyond 16 pairs on one subnet, NICs are paired by their places. Five NICs with the one fast NIC first at one end and last at the other got 30% of their sum.
-  Pairing by rate needs the peer's rates in its list.
+- Beyond 16 pairs on one subnet, each NIC gets two partners. Paired by their places, five or eight NICs with one fast one carried 0.25 to 0.35 of their sum unless the fast ones met.
+  Each end now lists its NICs by their stated rates, which needs no new field, and gives 0.98 in the simulator. NICs that state no rate are still paired by their places.
 - With no stated rates, eight simulated NICs of 25 Gbit/s carried only 0.57 of their sum from 30 to 60 ms after the start. With stated rates they carried 0.95.
 - Over the first 300 ms on a shared link of 25 Gbit/s, eight NICs took 0.75 times one NIC's share with stated rates, and 1.28 times without. One NIC that is as fast as the eight took 0.25 and 1.34 times.
 - `bench/datapath` with one NIC took 1.01 times as long at f8e41e24 as before it. Its rows vary by over 10% between runs, so a smaller cost would not show.

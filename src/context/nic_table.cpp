@@ -37,9 +37,9 @@ void NicTable::read() {
   for (size_t index = 0; index < size(); ++index) nics_[index].status = network_.nics()[index];
   addresses_.clear();
   for (size_t rank = 0, before = SIZE_MAX; std::exchange(before, addresses_.size()) != addresses_.size(); ++rank) {
-    for (size_t index = 0; index < size(); ++index) {
+    for (const NicIndex index : fastest_first(network_.nics())) {
       const std::vector<Address>& own = nics_[index].status.addresses;
-      if (rank < own.size()) addresses_.push_back({static_cast<NicIndex>(index), own[rank]});
+      if (rank < own.size()) addresses_.push_back({index, own[rank]});
     }
     claims_ = addresses_;
     if (addresses_.size() == 1) return addresses_.clear();

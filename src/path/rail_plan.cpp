@@ -9,6 +9,7 @@ namespace {
 
 // Using every pair finds the capacity of any unequal NICs, but leaves each rail few timings. Beyond this many, each NIC
 // gets two rails. They form a cycle, in which all NICs still have a partner after each end has lost one.
+// Both ends order their NICs by rate, so like ones are paired.
 constexpr size_t kMaxFullMesh = 16;
 constexpr int kRailsPerNic = 2;
 
@@ -16,8 +17,10 @@ using RemoteNics = std::vector<std::vector<Address>>;
 
 // The dialled family is known to work. A peer lists a link-local address first only if it needs that one used.
 RemoteNics group_by_nic(const Address& dialled, AddressList addresses) {
+  const AddressList listed = addresses;
   std::ranges::stable_sort(addresses, {}, [&](const NicAddress& each) {
-    return std::pair(each.nic, !is_link_local(each.address) && each.address.is_ipv4() != dialled.is_ipv4());
+    return std::pair(std::ranges::find(listed, each.nic, &NicAddress::nic),
+                     !is_link_local(each.address) && each.address.is_ipv4() != dialled.is_ipv4());
   });
   RemoteNics nics;
   for (size_t index = 0; index < addresses.size(); ++index) {
@@ -30,8 +33,7 @@ RemoteNics group_by_nic(const Address& dialled, AddressList addresses) {
 
 class Planner {
  public:
-  explicit Planner(Network& network) : network_(network) {
-    for (size_t nic = 0; nic < network.nics().size(); ++nic) own_.push_back(static_cast<NicIndex>(nic));
+  explicit Planner(Network& network) : network_(network), own_(fastest_first(network.nics())) {
     if (own_.empty()) own_.push_back(kAnyNic);
   }
 

@@ -1,7 +1,10 @@
 // How the core names an endpoint's NICs, and the ways from them to a peer.
 #pragma once
 
+#include <algorithm>
 #include <bitset>
+#include <numeric>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -50,7 +53,7 @@ struct NicAddress {
 
   bool operator==(const NicAddress&) const = default;
 };
-/// Of one NIC's addresses, the preferred one comes first.
+/// Of one NIC's addresses, the preferred one comes first. Those are in the order of fastest_first().
 using AddressList = std::vector<NicAddress>;
 
 /// What the host says of one of an endpoint's NICs.
@@ -60,5 +63,12 @@ struct NicStatus {
   std::vector<Address> addresses;  ///< Those that peers should use, or the last that it had. The best comes first.
   Rate rate;                       ///< Zero if it states none.
 };
+
+inline std::vector<NicIndex> fastest_first(std::span<const NicStatus> nics) {
+  std::vector<NicIndex> order(nics.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(), [&](NicIndex nic) { return nics[nic].rate; });
+  return order;
+}
 
 }  // namespace taketurns

@@ -61,6 +61,22 @@ TEST_P(Layouts, CarryNineTenthsOfTheirSum) {
 INSTANTIATE_TEST_SUITE_P(Nics, Layouts, testing::Range<size_t>(0, layouts().size()),
                          [](const auto& each) { return layouts()[each.param].name; });
 
+TEST(Nics, TooManyForEveryPairArePairedByTheirStatedRates) {
+  for (const size_t count : {5, 8}) {
+    for (size_t place = 0; place < count; place += 2) {
+      Nics sender(count, {0.25});
+      Nics receiver = sender;
+      sender[1] = receiver[place] = {4};
+      NicRig rig;
+      NicRig::Node& from = rig.add_node(sender, true);
+      const NicRig::Transfer& transfer = rig.transfer(from, rig.add_node(receiver, true));
+      rig.run_for(150ms);
+      const double sum = 4 + 0.25 * static_cast<double>(count - 1);
+      EXPECT_GT(rig.gigabits_of(transfer, 150ms) / kPayloadPart / sum, 0.9) << count << ' ' << place;
+    }
+  }
+}
+
 TEST(SharedLink, GivesMoreNicsNoLargerShare) {
   for (const bool states_rates : {true, false}) {
     for (const Nics& nics : {NicRig::rails(2), NicRig::rails(8), Nics(4)}) {
