@@ -31,13 +31,34 @@ verdict too lenient, so that one is final when it says "lapsed". It can only mak
 A freeze is forgiven once the peer has echoed the end's count of wakes. A mere heartbeat would not do, since one may have lain in the socket
 since before the successor. An end that was never frozen has no lease to lose, so its peer may be away for the whole timeout.
 
-## What it does not cover
+## A predecessor that the lease does not stop
 
-- N waits only if the peer that admits it knows a holder with another lock. So a sleeper that never attached has no lease, and any freeze of 0.8 s
-  that began before P was opened fails it. A shorter one passes, if the successor's start, its first delivery and the loss of the peer's state all fit into it.
-  For a sleeper that has attached, the limit is 3 s if the peer lost its state both before and after N.
-- A process that was only cut off looks just like a healthy one whose peer restarts late. Only a peer that remembers the successor stops it.
-- The clock must run during a freeze.
+The lease says nothing of a predecessor S that was only cut off, or that never attached and was frozen for under 0.8 s. Its peer P may forget the successor N.
+
+**What is impossible.** Take two histories. In both, S hears nothing for a time, and then meets a P that has just been opened on an empty or restored disk.
+
+1. P was down all that time. This is every sender that starts before its receiver, and every receiver that comes back late.
+2. S was cut off. P served N, and lost its state. N is now dead, frozen or cut off.
+
+S has had the same packets at the same times in both, and P has the same disk. Only N knows the difference, and none of its packets arrives. So S and P
+do the same in both, for as long as N stays away. The first must be going within 5 s, so the second is too. No fact can be demanded of the two ends, since neither has it:
+a launcher's attempt number for S and N would not help, as P has lost N's. It would take a third party that outlives P's disk. The same holds for a short
+freeze in place of the cut, unless each new stream waits as long as the longest freeze that it forgives.
+
+**What was possible.** These three were wrong, and each has a test that failed.
+
+| Case | Before | Now |
+| --- | --- | --- |
+| N is running and reachable when P returns | S and N raced, and S could deliver first. | A receiver that has just opened keeps a sender waiting for 0.3 s if that went unserved for 3 s before, or for 0.8 s if it is unknown. Of those that wait, the youngest goes first. |
+| N was frozen for 3 s, and wakes while P serves S | N lapsed, and **S went on for good**. | P fences both, once a round trip has shown that N is the younger. |
+| P lost its state before N came, and N has a copy of S's | N did not wait, so S had no lease. | The state names its last lock, so N tells P of its predecessor, and waits. |
+
+**What a user can still see.** While N is away and P has lost all record of it, P serves S, and hands over and acknowledges its messages. They continue
+the history that P still has, by the digest, or the stream fails with `diverged` or `history_lost`. When a sender N returns, S fails with `fenced`. N
+then goes on, or fails with `diverged` if S sent other bytes, or with `fenced` if it has lapsed. If N never returns, nothing shows that it existed.
+
+If P loses its state twice within one freeze of under 3 s, and N has an empty disk, nobody waits. That is the first history again: a new stream between new ends.
+And the clock must run during a freeze.
 
 ## Options
 
@@ -71,6 +92,7 @@ finished. Without the wait, that one could wake within its lease, meet a restore
 | A restart in the same folder | At once | At once |
 | A new or copied folder, or a reboot | At once | 3.25 s |
 | A freeze of 3 s while the peer is down, or one across the peer's reboot or move | It went on. | `fenced` |
+| A receiver that opens 3 s after it ended, or 0.8 s after a sender that it does not know | At once | 0.3 s |
 | A silent peer | No saves | One save in 0.8 s for each stream, and at most 200 a second for an endpoint |
 
 ## What the fault search found

@@ -17,6 +17,7 @@ Survivors of a dead rank could go on only through a store, which dies with rank 
 | PyTorch's `shrink_group` | Its C++ hook, or two of its Python steps | The steps. After the hook it clones the store, which may be dead, and numbers the ranks by the caller's list. |
 
 PyTorch 2.14's `reconfigure` hands the backend a list and a number, so it opens a group of that generation on the same endpoint and needs no agreement.
+It checks no quorum: its first call has no earlier generation, and a program may part its ranks into several groups on purpose.
 
 ## What the searches found
 
@@ -28,8 +29,53 @@ One search drives the agreement alone, and finds each of four planted faults. Th
   The guard against that began afresh in each generation, and is now carried over too.
 - In 1 of 21,000 more, both ranks of a pair went on: the first alone during a cut, and the second once it saw the first die. A rank that loses its only peer now counts as cut off.
 
-The quorum discounts the dead, so it cannot be wholly safe: to a rank that sees a death, a peer that voted first looks like one that did not. The guard covers ranks that know
-that they were away. [The manual](../docs/shrinking.md#who-goes-on) states what remains.
+Each of those guards patched one cause: the quorum discounted the dead, and to a rank that sees a death, a peer that voted first looks like one that did not.
+We took the rest for impossible, which was wrong. The guards are gone.
+
+## The votes of the dead
+
+Five ranks part 3 to 2. The three go on, and two of them die. The other side sees only those deaths, so it has two of the three living ranks, and
+makes a second generation 1 (`Shrink.ASideThatSeesOnlyTheDeaths*`).
+
+| Option | Verdict |
+| --- | --- |
+| A majority of all ranks | It is safe, but one survivor of two could not go on. |
+| That, or all the living | It is not safe. The first side may have finished the job, or may live on in a newcomer (`Shrink.NorDoesItIfOnlyANewcomer*`). |
+| A lease: no rank votes without a neighbour that it has lately answered | It clears only neighbours, so one survivor of 32 would be refused. It also needs clocks. |
+| Every vote is also written to the TCP connections | A process that is killed with unread data sends a reset, which proves no death. A second death within a change could then go unseen. |
+| **A warning to those that a vote leaves out** | Chosen, and the only one that was built. After plain kills nothing is written. |
+
+A death shows as the orderly end of a TCP connection, and TCP delivers in order. So before a rank votes in a ballot that lacks a rank which may live, it writes the
+generation's id to its connections with that one. Whoever sees such a connection end *without* the warning knows that the dead rank never voted without it, and *clears* it.
+Only the cleared are discounted, and only on the word of a voter of the same ballot. A connection that is made later gets the warnings first, and until then it would end in a reset.
+
+**Why two quorums meet.** A ballot fixes its voters, and needs them all. Suppose that two ballots pass their first phase with disjoint voters V and W. Each rank of V
+warned each rank of W that could outlive it, so W has cleared none of V, and V none of W. So each is a majority of a set that holds both. Then they are equal in size, both
+sets are their union, and both hold its lowest rank, which cannot be. A rank that has left is discounted as before, since its last message carries its votes.
+The warning must precede a promise, and not just an acceptance. A ballot that only proposes could otherwise pass its value to a later one.
+
+| Check | Before | Now |
+| --- | --- | --- |
+| Whole jobs under a lasting partition, one way in 30%, with kills and pauses | Two lists in 9 of 160 | None in 9,600 other seeds |
+| The agreement alone, where the news of a death carries no vote | Two decisions, kept as the planted fault `clears_all_the_dead` | None in 1,200,000 seeds |
+| Real processes with a minority that asks late, by an independent tester | Two lists within 6 tries, in both runs | None, with 82 ranks that asked late |
+
+A rank that was frozen or cut off now goes on if the others died without voting, which the guards refused. There are two prices:
+
+- A free port proves a death but no abstention, so a group of up to 64 now connects all its ranks on one host too.
+- A dead rank with which no survivor had a connection still counts. So a minority gets `no_quorum` if no TCP passes on its own host, or in a group of over 64
+  whose unwatched dead outnumber it.
+
+## Other faults that a tester found
+
+| Fault | Fix |
+| --- | --- |
+| A newcomer that could not reach one member took that one's place, and the two then swapped for ever. | Until a collective has succeeded, the newcomers are dropped in place of a blamed member. |
+| A process whose `join` had just timed out was taken in and never answered. Two such cost a healthy group of one its quorum. | It declines the welcome. Growing then takes 0.02 s, and not 5. |
+| The DDP example sent the step before the weights, so a newcomer could train on with random ones. | It sends them together, and stops if no rank has them. |
+
+A rank that waits in a subgroup without the dead one cannot be failed for the death, since its peers may yet make their call. But if they call `elastic.shrink`,
+each side waits for the other until the timeout. That call ends all other groups anyway, so after a loss it now leaves them while it waits.
 
 ## Time
 
