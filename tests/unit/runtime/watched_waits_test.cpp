@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "endpoint_pair.h"
+#include "support/known_fault.h"
 #include "taketurns/selector.h"
 
 namespace taketurns {
@@ -39,6 +40,28 @@ TEST_F(WatchedWaits, StallOnceTheReceiverAsksForMore) {
   EXPECT_TRUE(blames_the_commit_within(kPatient.timeout));
   receiver_.commit(end_, kPatient);
   EXPECT_FALSE(sending_.wait(kPatient).empty());
+}
+
+TEST_F(EndpointPair, OpenBugARepeatingSenderThatOnlyWatchesAPlaceBetweenCommitsIsAborted) {
+  const StreamOptions options{.durable = true, .timeout = 2s};
+  Receiver receiver = right_.open_receiver("steps", {{.durable = true}});
+  const std::vector<std::byte> message(8);
+  {
+    Sender first = left_.open_sender(right_.address(), "steps", {{.durable = true}});
+    for (int count = 0; count < 2; ++count) first.send(message, kPatient);
+    std::ignore = receiver.receive(kPatient);
+    receiver.commit(receiver.receive(kPatient).end, kPatient);
+    first.flush(kPatient);
+  }
+  SenderOptions repeating{options};
+  repeating.resume_from = Cursor{};
+  Sender sender = left_.open_sender(right_.address(), "steps", repeating);
+  sender.send(message, kPatient);
+  Selector selector;
+  selector.watch_acknowledged(sender, sender.queued(), 1);
+  EXPECT_TRUE(selector.wait(0s).empty());
+  std::this_thread::sleep_for(2 * options.timeout);  // It computes the second message.
+  expect_known_fault(sender.status().error.has_value(), "the watch was taken for a flush");
 }
 
 }  // namespace
