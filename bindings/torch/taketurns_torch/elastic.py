@@ -81,12 +81,13 @@ def _ours(group: Any) -> Any:
 
 def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timedelta | None) -> Any:
     group = c10d._get_default_group() if group is None else group
+    is_default = group is c10d.GroupMember.WORLD
     seconds = None if patience is None else patience.total_seconds()
-    carrier = extension.load().change(_ours(group), list(excluded), newcomers, seconds)
+    carrier = extension.load().change(_ours(group), list(excluded), newcomers, seconds, is_default)
     backend, store = joining.backend_in(carrier), c10d._get_process_group_store(group)
     while hasattr(store, "underlying_store"):
         store = store.underlying_store
-    job_ranks = None if group is c10d.GroupMember.WORLD else c10d.get_process_group_ranks(group)
+    job_ranks = None if is_default else c10d.get_process_group_ranks(group)
     if job_ranks is None:  # The ranks get new numbers, so no other group can stay.
         for other in c10d._world.pg_map:
             other.abort()

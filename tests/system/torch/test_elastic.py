@@ -1,9 +1,12 @@
 """Shrinking, growing and reconfiguring."""
 
 import os
+import random
+import runpy
 import signal
 import subprocess
 import sys
+import threading
 from datetime import timedelta
 from pathlib import Path
 
@@ -12,6 +15,8 @@ import ranks
 import torch
 import torch.distributed as dist
 from taketurns_torch import elastic
+
+EXAMPLE = Path(__file__).parents[3] / "examples" / "ddp" / "elastic.py"
 
 
 def needs(name):
@@ -77,6 +82,61 @@ def test_a_healthy_rank_is_excluded_and_joins_again():
     ranks.run(leave_and_return, 3)
 
 
+def shrink_a_grid():
+    dist.init_process_group("taketurns")
+    groups = [dist.new_subgroups_by_enumeration(lines)[0] for lines in ([[0, 2], [1, 3]], [[0, 1], [2, 3]])]
+
+    def step():
+        for group in groups:
+            dist.all_reduce(torch.ones(4), group=group)
+
+    step()
+    dist.barrier()
+    if dist.get_rank() == 3:
+        os.kill(os.getpid(), signal.SIGKILL)
+    signal.alarm(60)
+    with pytest.raises(RuntimeError, match="rank 3"):
+        step()
+    elastic.shrink()
+    assert first_ranks() == [0, 1, 2]
+
+
+def test_shrinking_releases_a_rank_that_waits_in_a_subgroup_without_the_dead_one():
+    ranks.run(shrink_a_grid, 4, ends_badly=(3,))
+
+
+def abort_sums_of_a_view():
+    dist.init_process_group("taketurns")
+    chance, steps, redeemed = random.Random(0), 0, torch.tensor(0)
+    while redeemed < 3:
+        aborter, timer = chance.randrange(3), threading.Timer(chance.uniform(0, 0.02), dist.group.WORLD.abort)
+        dist.barrier()
+        while True:
+            view = (torch.arange(12).view(3, 4) + steps).t()
+            expected = 3 * view
+            try:
+                dist.all_reduce(view)
+            except RuntimeError:
+                break
+            steps += 1
+            if aborter == dist.get_rank() and timer.ident is None:
+                timer.start()
+        if timer.ident is not None:
+            timer.join()
+        elastic.shrink()
+        took_effect = elastic.generation().last_call_took_effect
+        assert not took_effect or torch.equal(view, expected)
+        steps += took_effect
+        sums = torch.tensor([steps, took_effect])
+        dist.all_reduce(sums)
+        assert sums[0] == 3 * steps
+        redeemed += sums[1]
+
+
+def test_a_failed_sum_that_took_effect_is_written_back_to_a_view():
+    ranks.run(abort_sums_of_a_view, 3)
+
+
 def reconfigure():
     dist.init_process_group("taketurns", enable_reconfigure=True)
     rank, store = dist.get_rank(), dist.distributed_c10d._get_default_store()
@@ -103,9 +163,22 @@ def test_reconfiguring_replaces_a_dead_rank():
     ranks.run(reconfigure, 3, ends_badly=(1,))
 
 
+def lose_the_weights():
+    dist.init_process_group("taketurns")
+    trainer = runpy.run_path(str(EXAMPLE))["Trainer"](has_state=dist.get_rank() == 0)
+    dist.barrier()
+    if dist.get_rank() == 0:
+        os.kill(os.getpid(), signal.SIGKILL)
+    with pytest.raises(SystemExit, match="checkpoint"):
+        trainer.train(steps=1, ranks=1)
+
+
+def test_the_example_stops_if_only_a_newcomer_is_left():
+    ranks.run(lose_the_weights, 2, ends_badly=(0,))
+
+
 def test_the_example_loses_a_rank_and_ends_with_equal_weights():
-    example = Path(__file__).parents[3] / "examples" / "ddp" / "elastic.py"
-    lines = subprocess.check_output([sys.executable, example], text=True, timeout=ranks.PATIENCE).splitlines()
+    lines = subprocess.check_output([sys.executable, EXAMPLE], text=True, timeout=ranks.PATIENCE).splitlines()
     assert sum(line.startswith("shrank to 2 ranks") for line in lines) == 2
     assert sum(line.startswith("grew to 3 ranks") for line in lines) == 2
     assert lines[-1].startswith("weights")

@@ -150,7 +150,7 @@ def test_decorated_callbacks_and_those_of_different_futures_are_told_apart(way):
     ranks.run(attach_differently, 2, way)
 
 
-def wait_for_each_other():
+def wait_for_each_other(by_future):
     rank, group = start(), ranks.world_with_timeout(3)
     if rank == 1:
         hear("attached")
@@ -158,13 +158,15 @@ def wait_for_each_other():
     signal.alarm(12)
     if rank == 1:
         return hear("over")
-    derived = [works[i].get_future().then(lambda _, other=works[1 - i]: other.wait()) for i in range(2)]
+    derived = []
+    awaited = derived if by_future else works
+    derived += [works[i].get_future().then(lambda _, other=1 - i: awaited[other].wait()) for i in range(2)]
     tell("attached")
     with pytest.raises(RuntimeError):
         torch.futures.wait_all(derived)
     tell("over")
 
 
-@pytest.mark.xfail(reason="a known issue")  # Not strict, since on a busy host a sum can time out instead.
-def test_callbacks_that_wait_for_each_other_fail_at_the_timeout():
-    ranks.run(wait_for_each_other, 2)
+@pytest.mark.parametrize("by_future", [False, True])
+def test_callbacks_that_wait_for_each_other_fail_at_the_timeout(by_future):
+    ranks.run(wait_for_each_other, 2, by_future)

@@ -21,7 +21,7 @@ class Backend final : public c10d::Backend {
   ~Backend() override;
 
   /// These two return once the generation has joined.
-  static c10::intrusive_ptr<Backend> follow(SharedGroup& last, const ChangeOptions& options);
+  static c10::intrusive_ptr<Backend> follow(SharedGroup& last, const ChangeOptions& options, bool ends_other_groups);
   static c10::intrusive_ptr<Backend> await(NextGroup next, std::shared_ptr<GroupEndpoint> endpoint);
   const std::string& id() const { return group_->id(); }
 #ifdef C10D_BACKEND_HAS_RECONFIGURE

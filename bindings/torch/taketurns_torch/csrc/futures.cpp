@@ -32,6 +32,17 @@ void await_source(const Source& source) {
   }
 }
 
+/// A future may be done before the last of its task's callbacks, so this looks at both.
+void await_callbacks(Task& task, const pybind11::object& future) {
+  if (future.attr("done")().cast<bool>()) return;
+  const pybind11::gil_scoped_release without_gil;
+  task.await_callbacks([&] {
+    if (task.await_finished(std::chrono::milliseconds(1))) return true;
+    const pybind11::gil_scoped_acquire with_gil;
+    return future.attr("done")().cast<bool>();
+  });
+}
+
 /// PyTorch's own wait knows nothing of Ctrl-C, timeouts or letting other callbacks pass, so it comes last. This runs no
 /// Python code, and so no signal handler.
 pybind11::object wait_for_future(const pybind11::function& own_wait, const pybind11::object& future,
@@ -40,6 +51,10 @@ pybind11::object wait_for_future(const pybind11::function& own_wait, const pybin
   if (sources.empty()) sources.emplace_back();  // Any callback may be the one to complete a program's own future.
   for (const Source& source : sources) {
     if (!future.attr("done")().cast<bool>()) await_source(source);
+  }
+  for (const Source& source : sources) {
+    const std::shared_ptr<Task> task = Callback::current() != nullptr ? source.task.lock() : nullptr;
+    if (task && !task->group().is_inherited()) await_callbacks(*task, future);
   }
   pybind11::object value = own_wait(future);
   for (const Source& source : sources) {

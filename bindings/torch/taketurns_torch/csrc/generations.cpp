@@ -2,12 +2,29 @@
 #include <c10/util/hash.h>
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 
 #include "backend.h"
 #include "leaving.h"
 
 namespace taketurns::pytorch {
+namespace {
+
+constexpr Duration kLossCheck = std::chrono::milliseconds(100);
+
+/// After a loss, a rank that waits for this one in a healthy subgroup would never come to ask for the change.
+void await_leaving_other_groups(const NextGroup& next, const SharedGroup& last) {
+  std::vector<int> ranks(last.options().members.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  follow_interrupts();
+  while (!wait_interruptibly([&](Duration slice) { return next.operation().wait_for(slice); }, kLossCheck)) {
+    raise_ctrl_c();
+    if (last.has_failed() || last.loss_among(ranks)) abandon_idle_groups(last);
+  }
+}
+
+}  // namespace
 
 c10::intrusive_ptr<Backend> Backend::await(NextGroup next, std::shared_ptr<GroupEndpoint> endpoint) {
   follow_interrupts();
@@ -19,7 +36,7 @@ c10::intrusive_ptr<Backend> Backend::await(NextGroup next, std::shared_ptr<Group
   return c10::make_intrusive<Backend>(SharedGroup::open(std::move(id), std::move(endpoint), std::move(group)));
 }
 
-c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const ChangeOptions& options) {
+c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const ChangeOptions& options, bool ends_other_groups) {
   TORCH_CHECK(!last.is_inherited(), "taketurns: a process group cannot be used in a forked child");
   std::shared_ptr<GroupEndpoint> endpoint = last.endpoint();
   std::optional<NextGroup> next;
@@ -30,6 +47,7 @@ c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const ChangeOptio
     throw;
   }
   TORCH_CHECK_WITH(DistBackendError, next, "taketurns: the process group has been destroyed");
+  if (ends_other_groups) await_leaving_other_groups(*next, last);
   c10::intrusive_ptr<Backend> backend = await(std::move(*next), std::move(endpoint));
   backend->group_->last_call_took_effect = last.settle_doubts();
   return backend;

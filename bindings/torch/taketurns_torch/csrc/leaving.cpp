@@ -190,6 +190,13 @@ void abandon(const std::shared_ptr<SharedGroup>& group) {
   abandoned.closings.push_back(close_in_background(group));
 }
 
+void abandon_idle_groups(const SharedGroup& kept) {
+  for (const auto& group : SharedGroup::all()) {
+    if (group.get() != &kept && !group->is_inherited() && group->endpoint() && !has_collectives_under_way(*group))
+      abandon(group);
+  }
+}
+
 void leave_at_exit(bool has_failed, bool will_finalize) {
   const std::vector<std::shared_ptr<SharedGroup>> groups = SharedGroup::all();
   begin_exit();

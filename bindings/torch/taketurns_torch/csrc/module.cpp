@@ -91,8 +91,9 @@ std::unique_ptr<Carrier> carry(const c10::intrusive_ptr<Backend>& backend) {
 }
 
 std::unique_ptr<Carrier> change(SharedGroup& last, std::vector<int> excluded, int newcomers,
-                                std::optional<double> patience) {
-  return carry(Backend::follow(last, {std::move(excluded), newcomers, patience ? from_seconds(*patience) : kForever}));
+                                std::optional<double> patience, bool ends_other_groups) {
+  return carry(Backend::follow(last, {std::move(excluded), newcomers, patience ? from_seconds(*patience) : kForever},
+                               ends_other_groups));
 }
 
 std::unique_ptr<Carrier> join_running(const std::shared_ptr<GroupEndpoint>& endpoint, const std::string& member,

@@ -1,6 +1,7 @@
 #include "task.h"
 
 #include <ATen/core/jit_type.h>
+#include <c10/util/ScopeExit.h>
 
 #include <algorithm>
 #include <thread>
@@ -9,6 +10,8 @@
 
 namespace taketurns::pytorch {
 namespace {
+
+constexpr Duration kCycleCheck = std::chrono::milliseconds(100);
 
 std::atomic<uint64_t> tasks_made = 0;
 thread_local const Task* completing = nullptr;  // This thread is running its callbacks.
@@ -47,7 +50,36 @@ bool Task::await_finished(Duration limit) {
     std::unique_lock lock(mutex_);
     return finishing_.wait_for(lock, slice, [this] { return is_finished_; });
   };
+  if (limit == kForever && completing != nullptr)
+    await_callbacks([&] { return group_->wait(finishes_within, kCycleCheck); });
   return group_->wait(finishes_within, std::max(limit - (std::chrono::steady_clock::now() - start), Duration(0)));
+}
+
+void Task::await_callbacks(const std::function<bool()>& is_over_soon) const {
+  if (completing == nullptr) return;
+  const auto note = [](const std::weak_ptr<const Task>& awaited) {
+    const std::lock_guard lock(completing->mutex_);
+    completing->awaited_ = awaited;
+  };
+  note(weak_from_this());
+  const auto guard = c10::make_scope_exit([&] { note({}); });
+  const Time start = std::chrono::steady_clock::now();
+  while (!is_over_soon()) {
+    TORCH_CHECK_WITH(
+        DistBackendError, std::chrono::steady_clock::now() - start < group_->timeout() || !completing->is_in_a_cycle(),
+        "taketurns: the callbacks of futures wait for each other (the process group's timeout has passed)");
+  }
+}
+
+bool Task::is_in_a_cycle() const {
+  std::vector<std::shared_ptr<const Task>> seen;
+  std::shared_ptr<const Task> next = shared_from_this();
+  while (next && std::ranges::count(seen, next) == 0) {
+    const Task& task = *seen.emplace_back(next);
+    const std::lock_guard lock(task.mutex_);
+    next = task.awaited_.lock();
+  }
+  return next.get() == this;
 }
 
 bool Task::is_finished() {

@@ -38,6 +38,9 @@ class Task : public std::enable_shared_from_this<Task> {
   /// These throw what SharedGroup::wait() does. A limit replaces the group's timeout for a send or receive.
   void await_settled();
   bool await_finished(Duration limit = kForever);
+  /// Within a callback, waits for this task's by repeating `is_over_soon`. Throws after the group's timeout if those
+  /// wait for the caller in turn.
+  void await_callbacks(const std::function<bool()>& is_over_soon) const;
   /// It counts as finished within its own callbacks.
   bool is_finished();
   /// Frees the memory that the program has replaced during the call. That can run its finalizers, so settling must not.
@@ -70,6 +73,8 @@ class Task : public std::enable_shared_from_this<Task> {
   void complete_future();
   /// An earlier task that a barrier must still wait for.
   std::shared_ptr<Task> obstacle() const;
+  /// Whether its callbacks wait, through any others, for themselves.
+  bool is_in_a_cycle() const;
   /// It needs the mutex.
   void mark_finished();
 
@@ -88,6 +93,7 @@ class Task : public std::enable_shared_from_this<Task> {
   mutable std::mutex mutex_;
   std::condition_variable finishing_;
   std::exception_ptr failure_;
+  mutable std::weak_ptr<const Task> awaited_;  // One of its callbacks is waiting for that task's.
   std::vector<c10::Storage> replaced_data_;
   c10::intrusive_ptr<c10::ivalue::Future> future_;  // Null until somebody asks for it.
   bool is_finished_ = false;
