@@ -114,3 +114,6 @@ the peer's own monotonic clock has jumped. It found these faults in the first ve
 | A receiver that had lapsed never failed, because two senders took turns to restart its wait for fresh credentials. | One wait for all peers |
 | A successor skipped its wait once the stream had ended, and a restore then let the sleeper in. | Only a stream that had ended before the admission skips it. A wait there too made a rerun of five finished files take 17 s. |
 | A paused successor that was 30 ms younger than its predecessor could never prove it, since Offers are 50 ms apart. | An Offer adds the time since the last refusal to that refusal's clock reading. |
+
+Two of 30,000 later seeds (7016348 and 7016392) end in a `fenced` that the checker does not allow. Both have a jump of a monotonic clock, and both also fail without the
+rules for a forgotten successor. Their cause has not been found.

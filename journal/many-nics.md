@@ -47,6 +47,7 @@ No batch is now shortened below 6 KB, which gave 0.95 in all six. With 9 KB, fou
 
 By default Linux answers ARP for any of its addresses on any NIC, so all packets may come in by one. A strict `rp_filter` drops those that come by the
 other. Link-local IPv6 addresses have neither fault, so they are preferred on such hosts.
+With the default ARP, 30 faults of five kinds in a running job stalled it for 0.06 s at most, with or without IPv6. Stalls of 0.6 to 1.2 s have been reported, and did not show.
 
 ## What it costs, and what is left
 

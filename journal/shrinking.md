@@ -64,7 +64,7 @@ A rank that was frozen or cut off now goes on if the others died without voting,
 
 - A free port proves a death but no abstention, so a group of up to 64 now connects all its ranks on one host too.
 - A dead rank with which no survivor had a connection still counts. So a minority gets `no_quorum` if no TCP passes on its own host, or in a group of over 64
-  whose unwatched dead outnumber it.
+  whose unwatched dead outnumber it. Of real processes on one host, 1 of 64 and 40 of 128 went on in 0.9 s, and 2 of 128 were refused after 4.4 s.
 
 ## Other faults that a tester found
 
