@@ -27,7 +27,6 @@ class Reactor {
 
   Address address() const { return network_.address(); }
   void on_refusal(std::function<void(const Address&)> action);
-  void expect_batches(Duration time) { lanes_.expect_batches(time); }
   const HomeProcess& home() const { return home_; }
   Poller& poller() { return poller_; }
   /// Null without a state folder.

@@ -7,7 +7,6 @@
 #include "lanes/lane_count.h"
 #include "os/background_thread.h"
 #include "os/core_claims.h"
-#include "os/spare_core.h"
 
 namespace taketurns {
 namespace {
@@ -104,7 +103,7 @@ Task* LanePool::await_task(Lane& lane, std::atomic<Task*>& slot, Duration& earne
     const Time now = now_();
     idle_since = std::min(idle_since, now);
     earned = std::clamp(patience - (now - idle_since), Duration{}, earned);
-    if (now - idle_since < kSpin || earned > Duration{} || more_will_come_ || (is_eager(now) && core_is_spare())) {
+    if (now - idle_since < kSpin || earned > Duration{} || more_will_come_) {
       claim_core(now);
       // After a longer gap, the thread that would end it may be waiting for this core.
       now - idle_since < kSpin ? pause_briefly() : std::this_thread::yield();
@@ -124,8 +123,8 @@ Task* LanePool::await_task(Lane& lane, std::atomic<Task*>& slot, Duration& earne
 bool LanePool::wants(Bytes batch) {
   if (batch < kMinTask) return false;
   batches_in_a_row_ = batches_in_a_row_ % (1 << 30) + 1;
-  if (awake_count() > 0) return has_tasks() || batches_in_a_row_ > 1 || is_eager(now_());
-  if (batches_in_a_row_ % kBatchesWorthALane == 0 || is_eager(now_())) wake_another();
+  if (awake_count() > 0) return has_tasks() || batches_in_a_row_ > 1;
+  if (batches_in_a_row_ % kBatchesWorthALane == 0) wake_another();
   return false;
 }
 
@@ -168,13 +167,11 @@ void LanePool::steal(int min_load) {
   }
 }
 
-void LanePool::expect_batches(Duration time) { eager_until_.store(now_() + time, std::memory_order_relaxed); }
-
 void LanePool::run_oldest() {
   if (backlog_.size() >= 2) {
     const Time now = now_();
     backlogged_since_ = std::min(backlogged_since_, now);
-    if (now - backlogged_since_ >= kBacklogWorthALane || awake_count() > 0 || is_eager(now)) wake_another();
+    if (now - backlogged_since_ >= kBacklogWorthALane || awake_count() > 0) wake_another();
   }
   Task& task = *backlog_.pop_front();
   more_will_come_.store(!backlog_.empty(), std::memory_order_relaxed);
@@ -206,7 +203,7 @@ LanePool::Lane* LanePool::least_loaded() {
 }
 
 LaneIndex LanePool::first_with_room() const {
-  if (lanes_.size() < 2 || is_eager(last_change_)) return kAnyLane;
+  if (lanes_.size() < 2) return kAnyLane;
   const auto found = std::ranges::find_if(
       lanes_, [](const auto& lane) { return lane->load < kLongQueue && lane->state == Lane::awake; });
   return found == lanes_.end() ? kAnyLane : static_cast<LaneIndex>(found - lanes_.begin() + 1);

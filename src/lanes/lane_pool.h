@@ -35,9 +35,6 @@ class LanePool final : public Lanes {
 
   /// Distributes the waiting tasks, and runs some of those that are left over. Call it after each Core::poll().
   void dispatch(bool core_is_idle);
-  /// Says that the process has nothing else to compute for this long from now. Lanes then wake at the first batch or
-  /// backlog, and poll instead of sleeping. Each call replaces the last.
-  void expect_batches(Duration time);
   /// Reports the tasks that have run. An exception from one is thrown here, after its report.
   void report_finished();
   /// The serving thread has nothing left to do at once.
@@ -80,7 +77,6 @@ class LanePool final : public Lanes {
   bool give(Task& task, Lane& lane);
   void run_oldest();
   void steal(int min_load);
-  bool is_eager(Time now) const { return now < eager_until_.load(std::memory_order_relaxed); }
   void wake_another();
   static void wake(Lane& lane);
   /// Takes a task back, unless it has started.
@@ -101,7 +97,6 @@ class LanePool final : public Lanes {
   Time last_change_;  // The last report, or the submission that ended a time with no tasks.
   alignas(kCacheLine) std::atomic<bool> server_sleeps_ = false;
   std::atomic<bool> stopping_ = false;
-  std::atomic<Time> eager_until_{};
   /// The serving thread is running a task, and will distribute more after it. Idle lanes stay awake for those.
   alignas(kCacheLine) std::atomic<bool> more_will_come_ = false;
 };
