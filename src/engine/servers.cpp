@@ -210,19 +210,17 @@ int Servers::descriptor() {
   return external_->descriptor();
 }
 
-bool Servers::after(const Change& change) {
+void Servers::after(const Change& change) {
   if (change.caller_returns && caller_ == nullptr) {
     step(&Reactor::poll);
     guard([&] { pause_background(kMaxBackgroundPause); });
   } else if (cork_.is_in_run(change.gap) && change.may_be_held) {
     const bool was_holding = cork_.is_holding();
     const bool holds = cork_.hold(change.start, change.bytes);
-    if (holds && was_holding) return true;
-    guard([&] { act_in_run(holds); });
+    if (!holds || !was_holding) guard([&] { act_in_run(holds); });
   } else {
     guard([&] { act_now(cork_.is_in_exchange() && change.bytes <= kMaxExchanged); });
   }
-  return false;
 }
 
 void Servers::act_now(bool caller_returns) {
@@ -240,14 +238,14 @@ void Servers::act_now(bool caller_returns) {
 // The caller serves the reactor between its calls, because a second thread would contend for the core at each one.
 void Servers::act_in_run(bool holds) {
   if (caller_ != nullptr) {
-    holds ? reactor_.poll_within(Cork::kMaxHold) : step(&Reactor::poll);
+    holds ? reactor_.poll_within(Cork::kHold) : step(&Reactor::poll);
     return schedule();
   }
   if (!holds) {
     pause_background(kMaxBackgroundPause);
     step(&Reactor::serve);
   }
-  pause_background(Cork::kMaxHold);
+  pause_background(cork_.max_hold());
 }
 
 void Servers::pause_background(Duration time) {

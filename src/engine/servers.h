@@ -31,8 +31,8 @@ class Servers {
   /// For a thread that does not own the core. After stop(), it waits until no thread uses the reactor.
   void join();
 
-  /// Sends what the call has made due, now or soon. Returns true if it only joined calls that were held already.
-  bool after(const Change& change);
+  /// Sends what the call has made due, now or soon.
+  void after(const Change& change);
   /// Sends what a call that is about to wait, or any that is held, has made due.
   void before_wait(bool has_changed, bool will_serve);
   /// Tries the waiting calls, and has the core polled when it is due.

@@ -12,8 +12,11 @@ namespace {
 // The time is read after leaving the core, so that the gap between calls does not include contention for it.
 thread_local struct {
   const SharedReactor* reactor = nullptr;
-  Time ended;
+  Time ended;  // The time in the reads that followed is added.
+  int reads = 0;
 } last_change;
+// A binding asks whether a call can go through before it makes the call. A thread that keeps asking is waiting.
+constexpr int kMaxReadsInGap = 2;
 
 Time real_now() { return std::chrono::steady_clock::now(); }
 Error closed_error() { return {ErrorCode::cancelled, "the endpoint was closed"}; }
@@ -32,11 +35,16 @@ SharedReactor::Access::Access(SharedReactor& shared, Purpose purpose)
   change_.gap = last_change.reactor == &shared_ ? change_.start - last_change.ended : kForever;
 }
 
-// A quick call skips the second reading of the clock, which would be much of its cost.
+// A gap is the application's own time. If waiting for the background thread counted, no run would ever displace that.
 SharedReactor::Access::~Access() {
   if (is_nested_ || shared_.is_inherited()) return;
   if (patience_for_releases_) shared_.deliveries_.await_releases(*patience_for_releases_, awaited_source_);
-  if (has_changed()) last_change = {&shared_, was_quick_ ? change_.start : real_now()};
+  if (has_changed()) {
+    last_change = {&shared_, real_now()};
+  } else if (last_change.reactor == &shared_ && last_change.reads < kMaxReadsInGap) {
+    ++last_change.reads;
+    last_change.ended += real_now() - change_.start;
+  }
 }
 
 bool SharedReactor::Access::is_held_here() { return CallQueue::owns_any(); }
@@ -104,7 +112,7 @@ void SharedReactor::end_call(Access& access) {
   if (!access.has_changed() || failure_ || is_inherited()) return;
   if (access.is_nested_) return reactor_->poll_within({});
   access.change_.may_be_held = access.purpose_ == Access::queue;
-  access.was_quick_ = servers_.after(access.change_);
+  servers_.after(access.change_);
 }
 
 void SharedReactor::call(Access::Purpose purpose, OnException on_exception, const Attempt& work) {

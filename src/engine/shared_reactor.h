@@ -79,7 +79,6 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
     const bool is_nested_;
     bool is_from_callback_ = Deliveries::in_callback();
     bool is_out_of_time_ = false;
-    bool was_quick_ = false;
     Servers::Change change_{std::chrono::steady_clock::now()};
     std::optional<Deliveries::Patience> patience_for_releases_;
     const void* awaited_source_ = nullptr;
