@@ -112,12 +112,14 @@ void Engine::drain() {
   wait_while([this] { return std::ranges::any_of(connections_, &Connection::is_lingering); });
 }
 
+// A watch carries receipts, which must reach the shard that has their receiver.
 std::shared_ptr<PeerWatch> Engine::watch_for(const Handle& handle) {
-  Token endpoint{};
-  std::ranges::copy(handle.listener.endpoint, endpoint.begin());
-  const auto [first, end] = watches_.equal_range(endpoint);
+  Token shard{};
+  std::ranges::copy(handle.listener.endpoint, shard.begin());
+  std::memcpy(&shard[handle.listener.endpoint.size()], &handle.port, sizeof handle.port);
+  const auto [first, end] = watches_.equal_range(shard);
   if (first != end && std::prev(end)->second->is_new()) return std::prev(end)->second;
-  return watches_.emplace(endpoint, std::make_shared<PeerWatch>(*this, handle))->second;
+  return watches_.emplace(shard, std::make_shared<PeerWatch>(*this, handle))->second;
 }
 
 std::shared_ptr<PeerWatch> Engine::watch_for(const Introduction& sender) {

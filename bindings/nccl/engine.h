@@ -51,7 +51,7 @@ class Engine {
 
   /// Use the calls below only inside with_transport() and the transport's callbacks.
   Core& transport() { return *transport_; }
-  /// Connections to one peer that open together share a watch, whose other end their receivers share.
+  /// Connections to one shard that open together share a watch, whose other end their receivers share.
   std::shared_ptr<PeerWatch> watch_for(const Handle& handle);
   std::shared_ptr<PeerWatch> watch_for(const Introduction& sender);
   /// Keeps the connection, and calls its check() every kCheckInterval, until it is over.
@@ -83,7 +83,7 @@ class Engine {
   std::vector<Request*> submitting_;
   Core* transport_ = nullptr;
   std::set<std::shared_ptr<Connection>> connections_;
-  // By the peer's endpoint for a sender, and by their own token for a receiver. The newest comes last.
+  // By the peer's shard for a sender, and by their own token for a receiver. The newest comes last.
   std::multimap<Token, std::shared_ptr<PeerWatch>> watches_;
 };
 

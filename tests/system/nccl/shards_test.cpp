@@ -52,6 +52,23 @@ TEST_F(Sharded, CarriesSlicesToARankWithAnotherNumberOfShards) {
   EXPECT_EQ(other.join(), 0);
 }
 
+// Receivers then leave no last words, as with several NICs, and so wait for their receipts.
+TEST_F(Sharded, OneShardSendsReceiptsToSeveralWithoutAWitness) {
+  set("TAKETURNS_TRUST_CLOSED_PORTS", "0");
+  const auto rank = [](const Bootstrap& other) {
+    const Net net(NCCL_PLUGIN);
+    Channels channels;
+    connect_three_channels(net, other, channels);
+    carry(channels, mixed_slices(4));
+  };
+  OtherRank other([&](const Bootstrap& first) {
+    set("TAKETURNS_SHARDS", "1");
+    rank(first);
+  });
+  rank(other.bootstrap());
+  EXPECT_EQ(other.join(), 0);
+}
+
 TEST_F(Sharded, EveryShardNamesAKilledPeerWithinTwoSeconds) {
   OtherRank other([](const Bootstrap& first) {
     const Net net(NCCL_PLUGIN);
