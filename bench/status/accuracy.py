@@ -108,7 +108,7 @@ def play(name: str) -> None:
     with tempfile.TemporaryDirectory() as folder:
         world = World(Path(folder))
         try:
-            print(f"{name}: {CASES[name](world)}", flush=True)
+            print(f"{name}: {CASES[name](world)}\n", end="", flush=True)
         finally:
             for process in world.processes:
                 process.kill()

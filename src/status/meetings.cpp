@@ -18,6 +18,8 @@ constexpr double kTopQuantile = 0.9;
 constexpr int kMinOverlaps = 3;
 // Jobs take turns if they lose less than this part of what equal shares would cost them at random times.
 constexpr double kTurnsCost = 0.5;
+// They also send this part of their bytes while ahead of the others. On an overloaded link, the cost alone says little.
+constexpr double kMinLeadingPart = 0.75;
 
 struct Tick {
   float busy = 0;  // The part of the tick, on the busiest rank.
@@ -144,7 +146,7 @@ Traffic traffic_of(const Series& own, const std::vector<const Series*>& rivals) 
   struct Sum {
     double busy = 0;
     double bytes = 0;
-  } all, alone, exposed;
+  } all, alone, exposed, leading;
   // Only the time for which every running rival's sending is known can be judged.
   size_t end = own.end;
   for (const Series* rival : rivals) {
@@ -158,6 +160,10 @@ Traffic traffic_of(const Series& own, const std::vector<const Series*>& rivals) 
       sum = {sum.busy + part * tick.busy * kTick, sum.bytes + part * tick.bytes};
     };
     add(all, 1);
+    const auto is_ahead = [&](const Series* rival) {
+      return rival->ticks[at].bytes * own.top_rate >= tick.bytes * rival->top_rate;
+    };
+    if (std::ranges::none_of(rivals, is_ahead)) add(leading, 1);
     const bool is_shared = std::ranges::any_of(rivals, [at](const Series* rival) { return rival->ticks[at].busy > 0; });
     is_shared ? add(exposed, 1 - tick.overlapped / tick.busy) : add(alone, 1);
   }
@@ -172,6 +178,7 @@ Traffic traffic_of(const Series& own, const std::vector<const Series*>& rivals) 
           .sending_part = all.busy / window,
           .shared_part = (all.busy - alone.busy) / window,
           .lost_part = std::max(exposed.busy - exposed.bytes / rate, 0.0) / window,
+          .leading_part = leading.bytes / all.bytes,
           .rate_alone = rate};
 }
 
@@ -211,15 +218,16 @@ Sharing find_meetings(const std::vector<Job>& jobs) {
   };
   const auto demand = [&](size_t job) { return sharing.traffic[job].sending_part - sharing.traffic[job].lost_part; };
   for (std::vector<size_t>& set : sets_of(meeting, jobs.size())) {
-    double lost = 0, by_chance = 0;
+    double lost = 0, by_chance = 0, leading = 0;
     for (const size_t job : set) {
+      leading += sharing.traffic[job].leading_part / static_cast<double>(set.size());
       // No order avoids the time that an overloaded link costs.
       double load = load_of(job);
       for (const Series* rival : rivals[job]) load += load_of(rival - series.data());
       lost += sharing.traffic[job].lost_part - (1 - 1 / std::max(load, 1.0));
       for (const Series* rival : rivals[job]) by_chance += demand(job) * demand(rival - series.data());
     }
-    sharing.meetings.push_back({std::move(set), lost < kTurnsCost * by_chance});
+    sharing.meetings.push_back({std::move(set), lost < kTurnsCost * by_chance && leading >= kMinLeadingPart});
   }
   Partition apart(jobs.size());
   for (const auto& [a, b] : avoiding) {

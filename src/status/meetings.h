@@ -11,9 +11,10 @@ struct Traffic {
   double phase = 0;   ///< The time from now to its next burst, if it keeps its period.
   double burst_bytes = 0;
   double sending_part = 0;
-  double shared_part = 0;  ///< It sent while a job that it meets did.
-  double lost_part = 0;    ///< It would not have needed this time without those jobs.
-  double rate_alone = 0;   ///< In bytes a second.
+  double shared_part = 0;   ///< It sent while a job that it meets did.
+  double lost_part = 0;     ///< It would not have needed this time without those jobs.
+  double leading_part = 0;  ///< Of its bytes, those that it sent while none of those jobs was nearer its top rate.
+  double rate_alone = 0;    ///< In bytes a second.
 };
 
 struct Meeting {

@@ -67,6 +67,14 @@ TEST(Meetings, JobsOnOneLinkMeetAndTheirLostTimeIsWithinAFifth) {
   }
 }
 
+TEST(Meetings, EqualSharesOfAnOverloadedLinkAreNoTurns) {
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    std::vector<Sender> jobs(3, {0, 0.2, 0.12});
+    std::vector<Snapshot> files = play(jobs, seed);
+    EXPECT_FALSE(read(files).sharing.meetings.at(0).takes_turns) << seed;
+  }
+}
+
 TEST(Meetings, JobsThatNeverSendTogetherMayBeTakingTurns) {
   std::vector<Snapshot> files;
   for (const Duration offset : {0ms, 100ms}) {
