@@ -95,6 +95,9 @@ finished. Without the wait, that one could wake within its lease, meet a restore
 | A receiver that opens 3 s after it ended, or 0.8 s after a sender that it does not know | At once | 0.3 s |
 | A silent peer | No saves | One save in 0.8 s for each stream, and at most 200 a second for an endpoint |
 
+The wait of 0.3 s cannot be shorter. An idle successor finds its restarted receiver after a heartbeat and a reconnection, which take up to 0.2 and 0.1 s. With waits of 250, 220 and
+150 ms, the tests of successors had 6, 16 and 35 failures. So a job now resumes 0.33 s after an hour's outage of its receiver. Its test had allowed 0.30 s, and now allows 0.35 s.
+
 ## What the fault search found
 
 Each of the 18 false `fenced` and both false `peer_silent` had a jump of a monotonic clock. That looks like a freeze, and made an end seem older than its own dead

@@ -114,7 +114,10 @@ TEST(Recovery, AJobOutwaitsAnOutageOfAnHour) {
         two_switches("3603s", pair_jobs(1) + event(action, R"(workers = ["job0/1"])", "1s", "3600s")));
     EXPECT_TRUE(judged.verdicts.delivery_kept()) << judged.summary();
     EXPECT_EQ(judged.run.bursts.back().generation, 0);
-    EXPECT_GE(judged.run.bursts.size(), 27) << action;
+    // A receiver cannot tell an hour's outage from a restored backup, so it gives a forgotten successor time to return.
+    const Duration resumed = 3601s + (action == "kill" ? 300ms : 0ms);
+    EXPECT_LT(judged.run.bursts.at(9).end, resumed + 50ms) << action;
+    EXPECT_GE(judged.run.bursts.size(), 9 + (3603s - resumed) / 100ms) << action;
   }
 }
 

@@ -143,6 +143,19 @@ TEST_F(Lease, SuccessorThatIsStillThereComesBeforeAPredecessorThatWasCutOff) {
   }
 }
 
+TEST_F(Lease, IdleSuccessorComesFirstAtAnyPhaseOfItsHeartbeat) {
+  for (Duration idle = 1s; idle < 1500ms; idle += 13ms) {
+    const auto [predecessor, backup] = replace_a_sender_that_is_cut_off(true);
+    bed.run_for(idle);
+    b.host.kill();
+    bed.filter = nullptr;
+    restart_after(Loss::restore, b, backup);
+    sink = &b.open_sink(kSeekable);
+    EXPECT_EQ(bed.run_until([sender = predecessor] { return sender->state() == StreamState::flowing; }, 1s), kForever)
+        << to_string(idle);
+  }
+}
+
 TEST_F(Lease, PredecessorThatAForgetfulPeerServesEndsWhenItsSuccessorWakes) {
   for (const bool had_attached : {false, true}) {
     for (const Loss loss : {Loss::restore, Loss::wipe}) {
