@@ -119,4 +119,5 @@ the peer's own monotonic clock has jumped. It found these faults in the first ve
 | A paused successor that was 30 ms younger than its predecessor could never prove it, since Offers are 50 ms apart. | An Offer adds the time since the last refusal to that refusal's clock reading. |
 
 Two of 30,000 later seeds (7016348 and 7016392) end in a `fenced` that the checker does not allow. Both have a jump of a monotonic clock, and both also fail without the
-rules for a forgotten successor. Their cause has not been found.
+rules for a forgotten successor. In the first, a receiver has two jumps and a pause of 2 s while its sender is wiped. In the second, one that has never attached has a jump just before its
+sender is restored. Each probably measures a freeze just over its limit, where the checker counts one just under. Neither is fixed.
