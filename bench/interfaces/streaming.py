@@ -32,7 +32,7 @@ def over_tcp(sends: bool, peer: Connection, source: bytes, target: bytearray) ->
             peer.send(listener.getsockname())
             link = listener.accept()[0]
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")  # type: ignore[attr-defined]
 
     async def step() -> None:
         if sends:
