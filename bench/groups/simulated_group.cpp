@@ -124,6 +124,8 @@ void add_options(CLI::App& app, Options& options) {
   add_rate("--uplink-gbits", cluster.uplink_rate, "The rate of a rack's uplink");
   add_rate("--local-gbits", cluster.memory.rate, "How fast a rank copies to or from shared memory");
   app.add_flag("!--unstated", cluster.states_rate, "The NICs state no rate");
+  app.add_option("--overstated", cluster.overstatement, "The NICs state this many times their rate")
+      ->check(CLI::PositiveNumber);
   add_time("--round-trip", cluster.round_trip, "Between two hosts");
   add_time("--buffer", cluster.buffer, "Of a switch's port");
   add_time("--jitter", cluster.jitter, "A packet's mean extra delay");

@@ -4,6 +4,7 @@
 
 #include "base/ring.h"
 #include "context/send_ahead.h"
+#include "control/joint_rate.h"
 #include "control/split_flows.h"
 #include "platform/rail.h"
 #include "platform/timer.h"
@@ -50,6 +51,7 @@ class Nic {
   /// A fast flow states its path's buffer, which then limits the lead in place of the queue budget.
   void set_buffer(Duration buffer) { buffer_ = buffer; }
   SplitFlows& split_flows() { return split_flows_; }
+  JointRate& joint_rate() { return joint_rate_; }
   SendAhead& ahead() { return ahead_; }
   /// Queues the client for on_can_send(). Urgent requests are served before all others.
   void request_send(Client& client, bool urgent, NicSet nics);
@@ -78,6 +80,7 @@ class Nic {
   const Duration fast_lead_;
   SendAhead ahead_;
   SplitFlows split_flows_;
+  JointRate joint_rate_;
   Timer wake_;  // This timer does nothing but cause another poll.
   Ring<Client*> waiting_;
   Ring<Client*> urgent_;

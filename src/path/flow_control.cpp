@@ -59,13 +59,32 @@ FlowSample FlowControl::sample() const {
           .busy_flows = context_.bursts.busy_flows(),
           .bid_part = context_.bursts.bid_part() * part_.split.part * part_.split.bid,
           .nic_part = part_.split.part,
+          .limit = joint_limit(),
           .split_flows = &context_.nic.split_flows()};
+}
+
+// On a short path, each flow hears of a queue in time.
+bool FlowControl::is_joint() const {
+  return part_.split.part * part_.split.bid < 1 && whole_.count() == 1 &&
+         path_.min_round_trip() > context_.platform.params.long_trip / 4;
+}
+
+void FlowControl::set_joint_part(double part) {
+  most_backlog_ = part > 0 ? std::max(most_backlog_, part_.backlog) : Bytes();
+  if (part != joint_part_) context_.nic.joint_rate().on_sending(part - std::exchange(joint_part_, part));
+}
+
+std::optional<Rate> FlowControl::joint_limit() const {
+  // If the stated rate is about right, the Nic holds the flows to it.
+  if (joint_part_ == 0 || context_.nic.joint_rate().peak() * 1.5 > nic_rate_) return std::nullopt;
+  return context_.nic.joint_rate().limit_of_flow(joint_part_, most_backlog_, context_.settings.queue_budget);
 }
 
 void FlowControl::update(const Demand& demand) {
   const Time now = context_.clock.now();
   const bool was_active = is_active(std::exchange(demand_, demand));
   whole_.set_busy(is_active(demand));
+  set_joint_part(demand.has_data && is_joint() ? part_.split.part * part_.split.bid : 0);
   if (demand.has_data && !was_active) {
     if (const Duration pause = last_active_ ? now - *last_active_ : kForever; pause > demand.reply_time) {
       sizer_.on_resume();
@@ -76,6 +95,10 @@ void FlowControl::update(const Demand& demand) {
   if (was_active || demand.has_data) last_active_ = now;
   if (!demand.has_data) return;
   allowance_ = controller_->allowance(now);
+  if (const std::optional<Rate> limit = joint_limit()) {
+    allowance_.rate = std::min(allowance_.rate, *limit);
+    allowance_.is_uncontended = false;
+  }
   if (const int parts = whole_.count(); parts > 1) {
     allowance_.window = Bytes((allowance_.window.count() + parts - 1) / parts);
     allowance_.rate = allowance_.rate / parts;
@@ -173,6 +196,7 @@ Duration FlowControl::on_sent(Traffic traffic, Bytes size, Time sent, const Nic:
 Duration FlowControl::on_timing(const DelaySample& timing) {
   const Duration queueing = path_.add(timing);
   if (!timing.is_priced) return queueing;
+  if (is_joint() && queueing > context_.settings.queue_budget / 8) context_.nic.joint_rate().on_long_queue();
   controller_->on_sample(sample());
   context_.nic.ahead().on_late_reply(timing.round_trip - timing.in_network - kMaxAckDelay);
   if (controller_->take_route_change()) path_.raise_floor();
@@ -183,6 +207,7 @@ Duration FlowControl::on_timing(const DelaySample& timing) {
 
 void FlowControl::on_received(Bytes size, Time sent) {
   controller_->on_received(whole_.on_received(size), sent, context_.clock.now());
+  if (is_joint()) context_.nic.joint_rate().on_received(size, context_.clock.now());
   context_.nic.ahead().on_delivered(size / nic_rate_);
 }
 

@@ -26,6 +26,7 @@ class FlowControl {
   FlowControl(Context& context, Rate nic_rate, Bytes packet, int routers, const BurstPart& part);
   FlowControl(const FlowControl&) = delete;
   FlowControl& operator=(const FlowControl&) = delete;
+  ~FlowControl() { set_joint_part(0); }
 
   /// Call this after anything that may change the demand or the allowance, and before the queries below.
   void update(const Demand& demand);
@@ -63,6 +64,10 @@ class FlowControl {
   void describe(FlowStatistics& statistics) const;
 
  private:
+  /// Whether the flow counts toward the JointRate.
+  bool is_joint() const;
+  void set_joint_part(double part);
+  std::optional<Rate> joint_limit() const;
   Duration grain() const;
   Duration batch_grain() const;
   FlowSample sample() const;
@@ -86,6 +91,8 @@ class FlowControl {
   Pacer pacer_;
   BatchSizer sizer_;
   Demand demand_;
+  double joint_part_ = 0;  // It is zero unless the flow is joint and has data to send.
+  Bytes most_backlog_;     // Since that was last zero.
   bool is_paced_ = true;
   Time spreads_window_until_ = Time::min();
   std::optional<Time> last_active_;  // When bulk data was last waiting or in flight.

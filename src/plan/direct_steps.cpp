@@ -19,6 +19,8 @@ constexpr size_t kMaxFlowsWithoutBudget = 8;
 /// budget they would send by fits and starts, and could not follow their weights.
 constexpr size_t kMaxPacedFlows = 64;
 constexpr double kMinPacedRoundTrips = 16;
+/// A longer path may jitter by more than the queue that such small bids hold, and they would yield to it.
+constexpr Duration kMaxPacedRoundTrip = std::chrono::milliseconds(1);
 /// A group knows no racks. It takes them to hold half of its hosts, but no more than this.
 constexpr int kMostHostsInRack = 8;
 
@@ -33,7 +35,8 @@ double budget_of_nic(const PathModel& path, Duration queue_budget) {
 }
 
 bool needs_budget(const PathModel& path, size_t flows_on_nic, double bytes_on_nic) {
-  const bool can_pace = path.is_rate_stated && bytes_on_nic >= kMinPacedRoundTrips * 2 * path.bytes_per_hop();
+  const bool can_pace = path.is_rate_stated && path.round_trip < kMaxPacedRoundTrip &&
+                        bytes_on_nic >= kMinPacedRoundTrips * 2 * path.bytes_per_hop();
   return flows_on_nic > (can_pace ? kMaxPacedFlows : kMaxFlowsWithoutBudget);
 }
 

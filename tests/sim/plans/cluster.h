@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 struct ClusterOptions {
   Rate nic_rate = Rate::bits_per_second(25e9);
   bool states_rate = true;
+  double overstatement = 1;  // The stated rate over the true one.
   Duration round_trip = 100us;
   Duration buffer = 10ms;  // Of each port of a switch.
   Duration jitter = 2us;
@@ -106,10 +107,11 @@ class Cluster {
   Job add_job(const std::vector<int>& placement) {
     GroupOptions group{.trust_closed_ports = false};
     const size_t first = hosts_.size();
+    const Rate stated = options_.states_rate ? options_.nic_rate * options_.overstatement : kUnknownNicRate;
     for (const int machine : placement) {
       const sim::HostOptions host{.timer_lateness = 5us,
                                   .receive_capacity = Bytes(32 << 20),
-                                  .interface_rate = options_.states_rate ? options_.nic_rate : kUnknownNicRate};
+                                  .interface_rate = stated};
       hosts_.emplace_back(fabric_, crypto_, host, random_.branch("host", hosts_.size()));
       memories_.emplace_back(queue_, hosts_.back(), machines_[machine].memory, options_.memory);
       machine_of_.push_back(&machines_[machine]);

@@ -56,6 +56,30 @@ TEST(Cluster, AnAllReduceOnALongPathTakesFewerCrossingsThanARing) {
   EXPECT_LT(time_checked(cluster, job, call), (kHosts - 1) * 20ms / 2);
 }
 
+TEST(Cluster, ARingOnALongPathFillsANicOfUnknownRate) {
+  constexpr Rate kRate = Rate::bits_per_second(1e9);
+  Cluster cluster({.nic_rate = kRate, .states_rate = false, .round_trip = 8ms});
+  const Cluster::Job job = place(cluster, even_placement(4, 1));
+  CheckedCall call("all_reduce", 32'000'000, 4, Random(1));
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    time_checked(cluster, job, call);
+    cluster.pass(20ms);
+  }
+  EXPECT_LT(to_seconds(time_checked(cluster, job, call)) / to_seconds(Bytes(48'000'000) / kRate), 1.3);
+}
+
+TEST(Cluster, FlowsSideBySideDoNotFloodANicWhoseRateIsOverstated) {
+  Cluster cluster(
+      {.nic_rate = Rate::bits_per_second(0.4e9), .overstatement = 25, .round_trip = 3ms, .mtu = Bytes(1500)});
+  const Cluster::Job job = place(cluster, even_placement(8, 1));
+  CheckedCall call("all_to_all", 4'000'000, 8, Random(1));
+  time_checked(cluster, job, call);
+  const uint64_t sent = cluster.packets_sent();
+  const uint64_t dropped = cluster.packets_dropped();
+  for (int repeat = 0; repeat < 2; ++repeat) time_checked(cluster, job, call);
+  EXPECT_LT(cluster.packets_dropped() - dropped, (cluster.packets_sent() - sent) / 20);
+}
+
 TEST(Cluster, AnAllToAllDoesNotOverflowShallowBuffers) {
   Cluster cluster({.buffer = 500us});
   const Cluster::Job job = place(cluster, even_placement(6, 8));
