@@ -29,6 +29,7 @@ import forks
 import generations
 import lanes
 import nccl
+import nccl_nics
 import neighbours
 import network
 import planted
@@ -62,6 +63,7 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "nccl": nccl.check,
     "routed-nccl": nccl.check_routed,
     "nccl-exits": nccl.check_exits,
+    "nccl-nics": nccl_nics.check,
     "two-classes": classes.check,
     "collectives": collectives.check,
     "closed-ports": collectives.check_closed_ports,
@@ -96,8 +98,9 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
 }
 QUIET = {"timing", "long-outages", "outages.toml", "overlapping-faults.toml", "real-churn", "slow-receiver", "pytorch"}
 QUIET |= {"neighbours"}
-AS_ROOT = ["neighbours", "hung-disks", "hung-files", "dying-paths", "routed-files", "routed-groups", "group-exits"]
-AS_ROOT += ["lanes-routed", "lanes-starved", "routed-flights", "routed-nccl", "nccl-exits", "generations", "elastic"]
+AS_ROOT = ["hung-disks", "hung-files", "dying-paths", "routed-files", "routed-groups", "group-exits"]
+AS_ROOT += ["lanes-routed", "lanes-starved", "routed-flights", "routed-nccl", "nccl-exits", "nccl-nics"]
+AS_ROOT += ["generations", "elastic", "neighbours"]
 THROUGH_C = ["saved-cursor", "own-cursor", "seekable", "ephemeral", "refusals", "timing", "collectives", "partitions"]
 NAMES = [*CHECKS, *(f"c-{name}" for name in THROUGH_C)]
 # These hold every burst to the replay bound, which is not promised, and which a few bursts in a thousand miss.

@@ -6,13 +6,12 @@ import time
 from collections.abc import Iterator, Sequence
 
 import generation_record
-from rails import Rails
+from rails import NIC_FAULTS, Rails
 from rig import Child, Event, Rig, events, freeze, kill, thaw, wait_for
 
 SILENCE, TIMEOUT, PATIENCE, FAULTS_IN_A_JOB = 2, 8, 60, 5
 DEATHS = ["kill", "kill rank 0", "kill several", "kill in a change"]
 CUTS = ["cut", "cut in halves", "cut one way", "cut one pair"]
-NIC_FAULTS = ["NIC drops", "NIC down", "NIC flaps", "NIC loses its address"]
 ORDERS = ["abort", "leave", "hang", "exclude"]
 FROM_OUTSIDE = [*DEATHS, *CUTS, *NIC_FAULTS, "freeze", "kill while growing", "storm", "storm"]
 KILL_IN_DOUBT = "kill in the last collective"
@@ -138,13 +137,7 @@ class Job:
         rails, host, nic = self.rails, self.draw.randrange(len(self.rails.hosts)), self.draw.choice(self.rails.nics)
         self.tell(f"eth{nic} of host {host}")
         struck = time.monotonic()
-        if how == "NIC drops":
-            ways = self.draw.sample(["iifname", "oifname"], self.draw.randint(1, 2))
-            rails.drop(*(f"{way} {rails.port(host, nic)}" for way in ways))
-        else:
-            down, flap = f"ip link set eth{nic} down", f"sleep 0.15; ip link set eth{nic} up; sleep 0.15;"
-            scripts = {"NIC down": down, "NIC flaps": f"{down}; {flap}" * 4}
-            rails.on_host(host, scripts.get(how, f"ip address flush eth{nic}"))
+        rails.break_nic(host, nic, how)
         time.sleep(SILENCE + 0.5)
         after = self.settle()
         self.rig.expect(bool(after) and after[0]["generation"] == places[0]["generation"], f"{how}: the group failed")

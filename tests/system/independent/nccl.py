@@ -7,7 +7,7 @@ import signal
 import time
 import zlib
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import content
@@ -40,7 +40,7 @@ def moves(rig: Rig, log: Path) -> bool:
     return rig.expect(moving and not events(log, "failed"), f"healthy ranks stopped: {events(log, 'warning')[-1:]}")
 
 
-def strike(rig: Rig, log: Path, ranks: list[Child], how: str, network: Network | None) -> list[int]:
+def strike(rig: Rig, log: Path, ranks: list[Child], how: str, cut: Callable[[], object] | None) -> list[int]:
     draw = rig.random
     for _ in range(3):
         if not moves(rig, log):
@@ -54,8 +54,8 @@ def strike(rig: Rig, log: Path, ranks: list[Child], how: str, network: Network |
         return []
     rig.counts["ranks that started lanes"] += sum(bool(lane_threads(rank)) for rank in ranks)
     victim = draw.randrange(2)
-    if how == "cut" and network:
-        network.filter("drop")
+    if how == "cut" and cut:
+        cut()
     elif how == "abort":
         ranks[victim].send_signal(signal.SIGUSR1)
     else:
@@ -109,7 +109,8 @@ def check(rig: Rig, routed: bool = False, hows: Sequence[str] = ("kill", "exit",
                 entry = network.entry(rank) if network else []
                 version = draw.choice([8, 11])
                 ranks.append(rig.start_client("nccl_client.py", log, None, entry, version=version, **plan, **own))
-            receivers = await_exits(rig, log, ranks, ending) if how == "exit" else strike(rig, log, ranks, how, network)
+            cut = network and functools.partial(network.filter, "drop")
+            receivers = await_exits(rig, log, ranks, ending) if how == "exit" else strike(rig, log, ranks, how, cut)
             judge(rig, log, largest, receivers)
             rig.counts[how] += 1
 

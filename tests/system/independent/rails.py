@@ -1,9 +1,12 @@
 """Hosts with several NICs. The n-th NICs of all hosts share a switch and a subnet, and these rails do not connect."""
 
 from collections.abc import Iterable
+from pathlib import Path
 
 from network import Namespaces
 from rig import Rig
+
+NIC_FAULTS = ["NIC drops", "NIC down", "NIC flaps", "NIC loses its address"]
 
 
 class Rails(Namespaces):
@@ -29,11 +32,21 @@ class Rails(Namespaces):
     def port(host: int, nic: int) -> str:
         return f"port{host}_{nic}"
 
-    def on_host(self, host: int, script: str) -> None:
-        self._run(self.hosts[host], script)
+    def break_nic(self, host: int, nic: int, how: str) -> None:
+        if how == "NIC drops":
+            ways = self.rig.random.sample(["iifname", "oifname"], self.rig.random.randint(1, 2))
+            self.drop(*(f"{way} {self.port(host, nic)}" for way in ways))
+        else:
+            down, flap = f"ip link set eth{nic} down", f"sleep 0.15; ip link set eth{nic} up; sleep 0.15;"
+            scripts = {"NIC down": down, "NIC flaps": f"{down}; {flap}" * 4}
+            self._run(self.hosts[host], scripts.get(how, f"ip address flush eth{nic}"))
 
     def restore(self, host: int, nic: int) -> None:
-        self.on_host(host, f"ip address replace {self.ip(host, nic)}/24 dev eth{nic}; ip link set eth{nic} up")
+        self._run(self.hosts[host], f"ip address replace {self.ip(host, nic)}/24 dev eth{nic}; ip link set eth{nic} up")
+
+    def bytes_sent(self, host: int, nic: int) -> int:
+        table = Path(f"/proc/{self.hosts[host]}/net/dev").read_text()
+        return int(table.partition(f"eth{nic}:")[2].split()[8])
 
     def shape(self, host: int, megabits: int, buffer: float) -> None:
         """Makes the switch's port toward that host's first NIC a bottleneck, with a buffer of so many seconds."""
