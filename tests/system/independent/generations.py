@@ -10,7 +10,7 @@ from rails import NIC_FAULTS, Rails
 from rig import Child, Event, Rig, events, freeze, kill, thaw, wait_for
 
 SILENCE, TIMEOUT, PATIENCE, FAULTS_IN_A_JOB = 2, 8, 60, 5
-DEATHS = ["kill", "kill rank 0", "kill several", "kill in a change"]
+DEATHS = ["kill", "kill rank 0", "kill several", "kill in a change", "kill after TCP resets"]
 CUTS = ["cut", "cut in halves", "cut one way", "cut one pair"]
 ORDERS = ["abort", "leave", "hang", "exclude"]
 FROM_OUTSIDE = [*DEATHS, *CUTS, *NIC_FAULTS, "freeze", "kill while growing", "storm", "storm"]
@@ -109,7 +109,12 @@ class Job:
         return []
 
     def suffer_death(self, how: str, places: list[Event]) -> None:
-        if how == "kill rank 0":
+        if how == "kill after TCP resets":
+            (survivor,) = self.some(1)
+            self.rails.reset_tcp(self.seats[survivor] % len(self.rails.hosts))
+            time.sleep(7)  # A lost connection is dialled again every 5 s.
+            self.kill([process for process in self.living if process != survivor])
+        elif how == "kill rank 0":
             self.kill([place["process"] for place in places if place["rank"] == 0])
         else:
             self.kill(self.some(self.size - 1 if how == "kill several" else 1))

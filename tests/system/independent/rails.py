@@ -44,6 +44,13 @@ class Rails(Namespaces):
     def restore(self, host: int, nic: int) -> None:
         self._run(self.hosts[host], f"ip address replace {self.ip(host, nic)}/24 dev eth{nic}; ip link set eth{nic} up")
 
+    def reset_tcp(self, host: int) -> None:
+        """A firewall answers all TCP with resets, for long enough that each idle connection is probed."""
+        chain = "type filter hook input priority 0; meta l4proto tcp reject with tcp reset;"
+        self._run(
+            self.hosts[host], f"nft 'table inet wall {{ chain resets {{ {chain} }}; }}'; sleep 2; nft flush ruleset"
+        )
+
     def bytes_sent(self, host: int, nic: int) -> int:
         table = Path(f"/proc/{self.hosts[host]}/net/dev").read_text()
         return int(table.partition(f"eth{nic}:")[2].split()[8])
