@@ -2,7 +2,7 @@
 
 `tests/system/independent/run` builds the tree, makes real processes fail under load, records what their clients sent and got, and
 judges only that. It shares no code with the other tests, and needs root. Its options include `--seconds`, `--seed` and `--only`.
-[The last section](#lanes-shared-memory-and-the-nccl-plugin) has the latest outcome. Most of it is not in `make test`, since it
+[The check of release 0.4](independent-check-0.4.md) has the latest outcome. Most of it is not in `make test`, since it
 measures wall-clock limits. Run it in the foreground:
 when a shell exited under it, its frozen children died of SIGHUP, as a frozen `sleep` does too.
 
