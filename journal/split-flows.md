@@ -49,9 +49,47 @@ Without the patch, on two new seeds, equal jobs run at 1.01 and at most 1.08. Th
 | A solo time by the best burst so far | No better. |
 | Parts of the NIC for the flows of a grid | Its levels send one after another, so alone it took 54 ms in place of 49. |
 
-**Still open:** calls that keep the budget, which are those with over 64 flows on a NIC, or over 8 and no stated rate. With no stated rate, each flow also learns the whole link's rate:
-three flows lose 20% of their packets at 10 ms and 43% at 50 ms in a 25 MB all-to-all. Halving the opening after a flood halved the first figure, and gained no time.
-One controller for all of a rank's flows, or a gateway, is the next thing to try.
+## The share of one
+
+These are shares of an uplink beside a ring under `fair`, where a second ring gets 0.47. Each row is on top of the last, with one or two seeds. A shape is hosts in a rack by ranks on a host, at 2.5 Gbit/s unless it says otherwise.
+
+| Change | 1 by 4 | 2 by 1 | 4 by 2 | 1 by 8, 10 Gbit/s | 2 by 2, 0.3 Gbit/s |
+| --- | --- | --- | --- | --- | --- |
+| None | 0.52 | 0.66 | 0.82 | 0.57 | 0.76 |
+| The allowance for noise goes by the transfer's rate, and not the flow's | 0.26 | 0.58 | 0.45 | 0.23 | 0.62 |
+| Probes are corrected, and a flow opens near its last rate | 0.47 | 0.58 | 0.64 | 0.24 | 0.63 |
+| The flows behind the longest queues set the mean, and a fast NIC's flows count as fast | 0.40 | 0.47 | 0.54 | 0.42 | 0.50 |
+| **The allowance grows with the NIC's part of the bid, and the guard's level goes by the NIC** | 0.50 | 0.53 | 0.55 | 0.45 | 0.51 |
+
+Two errors had cancelled. A split flow allowed for ten times a ring's noise. But it times mostly probes, which read 250 us where packets read 145: a probe follows a full packet through the later hops,
+and the packets' floor is too high until one has met an empty path. The constants of the last row were fitted on these shapes.
+In the two tests of the share, the ratio of the times was 0.94 to 1.08 and 0.87 to 1.06 over eight seeds. The 4 by 2 with small blocks still takes 0.6, and two of them run at 1.01 to 1.25.
+Without the lower opening, that is 0.64 and 1.00 to 1.18.
+
+**Still open:** calls that keep the budget take up to 0.8 and no turns. One run of `two_jobs.py --call all_to_all` on real sockets, with no stated rate, gave 1.28 against 1.30 under `fair`.
+
+## Long paths
+
+A lone job's first call, whose weight is flat, was faster than its later ones. A rank that led its job lost weight, and on a long path at once lost as much rate. The next rank then led.
+Separately, each flow of a direct exchange learned the whole NIC's rate, or believed an overstated one. These are times over the limit, with the packets lost, for four hosts at 2 Gbit/s, no stated rate and 25 MB.
+
+| Change | All-reduce, 2 ms | All-reduce, 10 ms | All-to-all, 10 ms | All-to-all, 50 ms |
+| --- | --- | --- | --- | --- |
+| None | 1.33 | 1.69 | 1.55 | 2.75, 36% |
+| `JointRate` | 1.37 | 1.65 | 1.54 | 1.95, 14% |
+| **That, and the rate does not follow a falling weight at once** | 1.13 | 1.17 | 1.35 | 1.91, 21% |
+
+The second change also took the scorecard's `long-trip` row from 1.178 to 1.149. On real sockets, in three alternating runs of a draft on a busy machine, a 12 MB all-to-all at 1 Gbit/s and 50 ms went from 262-268 ms to 183-204.
+The all-reduce at 10 ms did not clearly gain: 217-229 ms before, and 200-240 after.
+With 16 hosts that state 20 times their rate, losses fell from 23% and 34% to under 1%, but times only from 1.9 and 1.6 to 1.7 and 1.4.
+
+| Also tried | Result |
+| --- | --- |
+| `JointRate` where the stated rate is right | An all-reduce went from 1.04 to 1.57, so it is off there. |
+| No fast growth beyond the best rate, once a queue was met | The ring went from 1.13 to 1.05, but a 4 MB all-to-all from 1.73 to 1.96. |
+| Opening at the best rate, and not at the ceiling | No gain, and 250 KB calls were a tenth slower. |
+| A grid's direct row as split flows | No gain, and 250 KB calls at 10 ms were a fifth slower. |
+| Up to 64 flows without a budget on a round trip of 2 ms | 1.13 in place of 1.59, but with 0.5 ms of jitter the first call took 12 times its limit. So the budget stays from 1 ms on. |
 
 ## Styles of training
 

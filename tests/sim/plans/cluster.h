@@ -109,9 +109,7 @@ class Cluster {
     const size_t first = hosts_.size();
     const Rate stated = options_.states_rate ? options_.nic_rate * options_.overstatement : kUnknownNicRate;
     for (const int machine : placement) {
-      const sim::HostOptions host{.timer_lateness = 5us,
-                                  .receive_capacity = Bytes(32 << 20),
-                                  .interface_rate = stated};
+      const sim::HostOptions host{.timer_lateness = 5us, .receive_capacity = Bytes(32 << 20), .interface_rate = stated};
       hosts_.emplace_back(fabric_, crypto_, host, random_.branch("host", hosts_.size()));
       memories_.emplace_back(queue_, hosts_.back(), machines_[machine].memory, options_.memory);
       machine_of_.push_back(&machines_[machine]);
