@@ -97,7 +97,8 @@ ApplicationTransport& Reactor::application_transport() {
 void Reactor::poll() {
   due_ = core_->poll(clock_.now());
   if (platform_.lanes == nullptr) return;
-  const bool is_idle = !unread_ && due_ > core_->now();
+  // The core's own time dates from before its last send, which may have taken longer than the pacer's wait.
+  const bool is_idle = !unread_ && due_ > clock_.now();
   if (lanes_.has_tasks()) {
     lanes_.dispatch(is_idle);
   } else if (is_idle) {
