@@ -73,6 +73,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [small-messages](small-messages.md) | Put several packets in one datagram. | Stands |
 | [shards](shards.md) | Run several cores as one sender, and deal a pair's large messages among them. | Stands |
 | [shards-against-the-limit](shards-against-the-limit.md) | Measure bare UDP as the limit, keep the names of stripes fixed, and keep all busy threads apart. | Stands |
+| [interface-gaps](interface-gaps.md) | Count only the application's time as a gap between calls, and wake lanes for a busy paced sender. | Stands |
 | [polling](polling.md) | Poll for replies and for fast flows, and only on a spare core. | Stands |
 | [one-owner](one-owner.md) | Queue calls for the core's owner, and retry a blocked one when its stream changes. | Stands |
 | [wake-ups](wake-ups.md) | Let a blocked caller serve the socket. | Stands |

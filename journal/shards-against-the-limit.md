@@ -30,7 +30,7 @@ A profile was flat. Plotting each thread's samples against time showed the first
 | Lanes kept off the cores of their own shard only, and serving threads never moved. | `claim_core` covers the process. | None shown on four cores: 33, 29 and 38 before, and 29, 31 and 34 after, together with the next row. |
 | The end of each of the plugin's slices cut its batch short. | Padding may precede a packet. | With slices of 128 KB, a system call sends 42 KB in place of 34, Acks included. The rate stayed within the noise. |
 
-**The plugin's half rate is not explained.** With the new placement, eight runs on six cores made 40 to 50, and one of 13 with slices of 128 KB on four cores still made 15 in place of about 29.
+**The plugin's half rate was [explained only later](interface-gaps.md#the-plugins-half-rate).** With the new placement, eight runs on six cores made 40 to 50, and one of 13 with slices of 128 KB on four cores still made 15 in place of about 29.
 In normal runs the window was several times what was in flight, and at most 1% of the bytes were copied.
 
 The plugin also has one failure detector now. It lives on the home, and the other shards post to it and read its verdicts from atomics.
