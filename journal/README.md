@@ -125,6 +125,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | Page | Decision | Status |
 | --- | --- | --- |
 | [simulator](simulator.md) | Leave payloads out, use a timing wheel, and run shards in parallel. | Stands |
+| [true-scale](true-scale.md) | Move whole batches in the simulator, and play large clusters at true rates, where wide rings miss their turns. | Stands |
 | [software-switch](software-switch.md) | Compute exact packet times, and wake in coarse rounds. | Stands |
 | [kernel-fabric](kernel-fabric.md) | Compare with the kernel's TCPs on namespaces, veth and tbf, in equal batches. | Stands |
 | [polled-links](polled-links.md) | At true rates, time the kernel fabric's links from a poller, and check bursts while the job computes. | Stands |

@@ -91,6 +91,7 @@ def heavy_tailed(pods: int, rng: random.Random, scale: int) -> list[str]:
 
 CLUSTERS: dict[str, Callable[[random.Random, int], list[str]]] = {
     "mission-cut": partial(mission, 3, 4),
+    "mission-wide-cut": partial(mission, 12, 4),
     "mission": partial(mission, 50, 15),
     "mesh": mesh,
     "heavy-tailed-cut": partial(heavy_tailed, 1),

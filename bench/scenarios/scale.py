@@ -97,6 +97,7 @@ def main() -> None:
     parser.add_argument("cluster", choices=CLUSTERS)
     parser.add_argument("--scale", type=positive, default=1, help="divides every size and rate")
     parser.add_argument("--seed", type=positive, default=1)
+    parser.add_argument("--duration", help="such as 3s, to play only the beginning")
     parser.add_argument("--policies", default="taketurns,fair,central", help="default: %(default)s")
     parser.add_argument("--threads", type=positive, help="default: all cores")
     parser.add_argument("--program", type=Path, default=build / "taketurns")
@@ -104,6 +105,8 @@ def main() -> None:
     parser.add_argument("--show", action="store_true", help="only print the scenario")
     arguments = parser.parse_args()
     text = scenario_text(arguments.cluster, arguments.seed, arguments.scale)
+    if arguments.duration:
+        text = re.sub(r"(?m)^duration = .*", lambda _: f"duration = {json.dumps(arguments.duration)}", text)
     if arguments.show:
         print(text, end="")
     elif not arguments.program.is_file():
