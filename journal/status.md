@@ -33,7 +33,7 @@ whose truth is known. A collector or an HTTP port was not built: either would be
 ## Measured
 
 These are three runs of `bench/status/accuracy.py`, of 25 s for each case, on real processes and shaped kernel links. The truth about lost
-time comes from a twin with a link to itself. The law changed after the first run, and the rule for turns after the second.
+time comes from a twin with a link to itself. All precede this release's last change of the law, and the rule for turns changed after the second.
 
 | Target | Result |
 | --- | --- |
