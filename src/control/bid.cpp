@@ -44,7 +44,8 @@ void Bid::follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit
   if (burst.overlapped) position = {.solo_time = 2 * kReferenceBurst};
   // In a crowd every flow is far behind its solo time, and floors that all rose would undo the order. So time counts
   // only as far as a flow with a great weight would keep its pace.
-  floor_ = burst_weight_.floor(std::max(0.0, position.age - due * excused_ / size), own);
+  const double patience = gauge.has_computed() && !burst.overlapped ? BurstWeight::patience(position.solo_time) : 0;
+  floor_ = burst_weight_.floor(std::max(0.0, position.age - due * excused_ / size), own, patience);
   excused_ += gauge.elapsed() * std::max(0.0, 1 - params_.crowd_weight * burst_weight_.path() * (unit / due));
 
   if (is_opening_) opening_.begin(burst, flow.backlog);

@@ -12,8 +12,8 @@ class Bid {
   explicit Bid(const FlowSetup& setup);
 
   void on_resume(bool has_computed);
-  void on_burst(Time now) {
-    burst_weight_.on_burst(now);
+  void on_burst(Time now, const FlowGauge& gauge) {
+    burst_weight_.on_burst(now, gauge.is_fast() ? params_.pause_bonus : 0);
     excused_ = {};
   }
   /// `unit` is the rate that a weight of 1 buys at present.

@@ -16,6 +16,9 @@ constexpr double kTripsToFollow = 2;
 constexpr double kTripsToFollowAClaim = 1.2;  // That wait costs a flow beside TCP its share.
 constexpr double kTripsToEmptyLate = 3;
 constexpr double kTripsToRefill = 0.4;
+// Params::empty_time for fast flows. Jitter is much of their queue, so they see it empty at different times. If the
+// first to see it refilled it soon, the others' drains would fail, and a crowd would take itself for TCP.
+constexpr double kFastEmptyTime = 3;
 // A queue that falls to this part in a drain was not one other sender's alone.
 constexpr double kThinnedPart = 0.6;
 // TCP never backs off to this part of its queue, unless its buffer is so small that it keeps overflowing.
@@ -71,7 +74,7 @@ DrainCycle::Outcome DrainCycle::on_sample(const GuardSample& sample, bool is_cla
     case Stage::falling:
       return fall(sample, is_claiming);
     case Stage::empty:
-      if (sample.now - entered_ >= p.empty_time * entry_queue_) refill(sample);
+      if (sample.now - entered_ >= (sample.is_fast ? kFastEmptyTime : p.empty_time) * entry_queue_) refill(sample);
       break;
     case Stage::refilling:
       peak_ = {};

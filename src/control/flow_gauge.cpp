@@ -14,6 +14,10 @@ constexpr int kTripsPerPause = 16;  // A shorter gap is only the job's barrier.
 constexpr double kMaxPathJitter = 1.0 / 8;
 // It usually wanders by this part, which is no queue at all.
 constexpr double kUsualPathJitter = 1.0 / 32;
+// Nor are this many bends of an erratic path, up to this part of its buffer.
+constexpr double kNoiseInBends = 4;
+constexpr double kMaxPathNoise = 0.15;
+constexpr double kFewPackets = 16;
 // A fast sender's batches leave in clumps, so on an idle link they wait behind this much on average.
 constexpr Bytes kClump{64'000};
 // A flow allows for at most these parts of the buffer: for its clumps, and for its late timers.
@@ -27,6 +31,9 @@ constexpr Seconds kFalseHold = 2us;
 // A fast flow allows for this jitter whatever its timers, but for no more than this part of its buffer.
 constexpr Seconds kFastJitter = 7us;
 constexpr double kMaxFastJitter = 0.028;
+// Its allowance may still take this part of a roomy buffer, since one late packet holds up many others.
+constexpr double kMaxFastNoise = 0.3;
+constexpr Seconds kRoomyBuffer = 110us;
 // Acks reach even a host that polls in bunches.
 constexpr Seconds kGrainOfInterrupts = 35us;
 // In batches. It is less than a half, since `trailing` has allowed for some of it.
@@ -44,6 +51,7 @@ void FlowGauge::on_resume(const FlowSample& flow, Duration pause) {
   packet_ = flow.packet;
   has_computed_ = pause != kForever && pause > kTripsPerPause * flow.path.smoothed_round_trip;
   is_resuming_ = true;
+  path_jitter_.on_resume();
   queue_ = {};
   const Seconds least =
       flow.path.has_samples ? std::max<Seconds>(flow.path.min_round_trip, kMinTime) : kUnknownRoundTrip;
@@ -69,10 +77,16 @@ void FlowGauge::on_sample(const FlowSample& flow, bool is_disturbed, bool is_bid
   most_busy_flows_ = std::max(most_busy_flows_, flow.busy_flows);
   if (is_fast()) peak_.on_grain(std::max<Seconds>(flow.grain, kGrainOfInterrupts));
   peak_.on_sample(last_sent_, flow.now, trip, packet_ * 4, is_bidding && queue_ > most_noise_);
+  // The flows of one endpoint reach unlike rates, and would then disagree on their burst's length.
+  if (most_busy_flows_ == 1) peak_.restore_guess(params_.max_guess);
   // Bunched acks do not shorten this.
   if (is_long_) peak_.on_train(last_sent_, last_sent_ + to_duration(queue_), packet_ * 4);
   // Packets that were sent into a falling queue arrive together too.
   if (!is_disturbed) noise_.on_sample(path, peak_.recent(), link_time(path, std::min(packet_, path.batch)));
+  // Where a round trip is short or holds few packets, the queue itself changes from one sample to the next.
+  if (path.min_round_trip > params_.long_trip / 4 + kFewPackets * link_time(path, packet_)) {
+    path_jitter_.on_sample(queue_, path.min_round_trip);
+  }
   follow_noise(flow);
 
   // A fast path's buffer may be shorter than the noise that a flow allows for until it has learned that buffer.
@@ -84,12 +98,25 @@ void FlowGauge::on_sample(const FlowSample& flow, bool is_disturbed, bool is_bid
   if (lasting_queue > sure_queue) queue_seen_ = flow.now;
   const Seconds high_queue = params_.near_full * buffer();
   if (lasting_queue > std::max(sure_queue, high_queue)) high_queue_seen_ = flow.now;
-  buffer_.on_queue(lasting_queue, trips_);
+  buffer_.on_queue(lasting_queue, trips_, is_fast());
 
   const Seconds rest = trip - queue_;
   rest_ = std::exchange(is_resuming_, false) ? std::max(rest_, rest)
                                              : rest_ + trips_ * (std::clamp(rest, kMinTime, 2 * rest_) - rest_);
   rest_ = std::max(rest_, least_rest());
+}
+
+Seconds FlowGauge::path_noise(const PathEstimate& path) const {
+  // Whole packets bend even a steady queue.
+  const Seconds erratic = kNoiseInBends * (path_jitter_.bend() - link_time(path, packet_));
+  return std::max<Seconds>((is_long_ ? kUsualPathJitter : 0) * path.min_round_trip,
+                           std::min(erratic, kMaxPathNoise * buffer()));
+}
+
+Seconds FlowGauge::fast_noise() const {
+  const Seconds clump = std::min<Seconds>(kClump / host_rate(), kMaxClumpPart * buffer());
+  const Seconds room = kMaxFastNoise * buffer() * std::min(1.0, buffer() / kRoomyBuffer);
+  return std::max(clump, std::min(params_.noise_in_jitters * kFastJitter, room));
 }
 
 void FlowGauge::follow_noise(const FlowSample& flow) {
@@ -101,11 +128,12 @@ void FlowGauge::follow_noise(const FlowSample& flow) {
   const Seconds of_timers = is_fast() ? kFastJitter : params_.jitter_in_grains * grain_;
   const Seconds most_jitter = (is_fast() ? kMaxFastJitter : params_.max_jitter) * buffer();
   jitter_ = std::clamp(noise_.mean_hold() - kFalseHold, Seconds{}, most_jitter);
-  const Seconds wander = (is_long_ ? kUsualPathJitter : 0) * path.min_round_trip;
-  const Seconds clump = is_fast() ? std::min<Seconds>(kClump / host_rate(), kMaxClumpPart * buffer()) : Seconds{};
+  const Seconds wander = path_noise(path);
   const Seconds of_hosts =
-      std::max({params_.least_noise, params_.noise_in_jitters * std::clamp(of_timers, jitter_, most_jitter), clump});
+      std::max({params_.least_noise, params_.noise_in_jitters * std::clamp(of_timers, jitter_, most_jitter),
+                is_fast() ? fast_noise() : Seconds{}});
   const Seconds batch_wait = wait_without_queue(flow);
+  if (is_fast()) jitter_ = std::max(jitter_ - kFastJitter, Seconds{});  // The fast level covers this much.
   usual_noise_ = std::max(of_hosts, wander) + batch_wait;
   most_noise_ = std::max(kMostNoise * of_hosts, wander) + batch_wait;
 }

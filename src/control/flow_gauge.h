@@ -3,6 +3,7 @@
 #include "control/controller.h"
 #include "control/host_noise.h"
 #include "control/path_buffer.h"
+#include "control/path_jitter.h"
 #include "control/peak_rate.h"
 
 namespace taketurns {
@@ -17,6 +18,8 @@ class FlowGauge {
   /// moves, and there is no sign of competing traffic.
   void on_sample(const FlowSample& flow, bool is_disturbed, bool is_bidding);
   void on_received(Bytes size) { peak_.on_received(size); }
+  void on_lost() { buffer_.on_lost(); }
+  void on_spurious_loss() { buffer_.on_spurious_loss(); }
   /// Call this once for each round trip that loses packets behind a queue.
   void on_overflow() { buffer_.on_overflow(host_rate()); }
 
@@ -42,7 +45,7 @@ class FlowGauge {
   bool is_long() const { return is_long_; }
   /// A window for less than this would run dry between a real host's bunches of acks.
   Seconds least_rest() const { return params_.grains_per_trip * grain_; }
-  /// The mean time for which the hosts hold a batch.
+  /// The mean time for which the hosts hold a batch, as far as the level must follow it.
   Seconds jitter() const { return jitter_; }
   /// The part of the delay that an empty path has on average, and the most that it often has.
   Seconds usual_noise() const { return usual_noise_; }
@@ -72,6 +75,8 @@ class FlowGauge {
  private:
   static constexpr Bytes kBytesPerPass{256'000};
 
+  Seconds path_noise(const PathEstimate& path) const;
+  Seconds fast_noise() const;
   void follow_noise(const FlowSample& flow);
   Seconds wait_without_queue(const FlowSample& flow) const;
   Seconds link_time(const PathEstimate& path, Bytes size) const;
@@ -79,6 +84,7 @@ class FlowGauge {
   const Params& params_;
   PeakRate peak_;
   HostNoise noise_;
+  PathJitter path_jitter_;
   PathBuffer buffer_;
   Bytes packet_;
   int most_busy_flows_ = 1;

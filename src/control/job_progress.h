@@ -15,8 +15,9 @@ using ProgressReport = std::array<std::byte, 4>;
 /// ahead gains nothing, and only takes a link from another job. Reports expire, so a lost one does no harm.
 class JobProgress {
  public:
-  explicit JobProgress(Duration lifetime) : lifetime_(lifetime) {}
+  explicit JobProgress(Duration lifetime) : lifetime_(lifetime), round_trip_(lifetime) {}
 
+  void on_round_trip(Duration time);
   /// `source` tells one peer from another.
   void on_report(const void* source, const ProgressReport& report, Time now);
   void forget() { entries_ = {}; }
@@ -36,6 +37,7 @@ class JobProgress {
   static double least(double own, const Entry& entry, Time now);
 
   Duration lifetime_;
+  Duration round_trip_;  // About the longest of the recent ones.
   std::array<Entry, std::tuple_size_v<ProgressReport>> entries_;
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "control/quantities.h"
 
 namespace taketurns {
@@ -13,7 +15,11 @@ class PathBuffer {
   Seconds length() const { return buffer_; }
 
   /// `queue` has lasted for two samples, and stands for this many round trips.
-  void on_queue(Seconds queue, double trips);
+  void on_queue(Seconds queue, double trips, bool is_fast = false);
+  /// Call this for each lost packet, before on_overflow().
+  void on_lost();
+  /// Once all the recent losses have proved spurious, their overflows are forgotten.
+  void on_spurious_loss();
   /// Call this once for each round trip that loses packets behind a queue. `rate` is about the host's.
   void on_overflow(Rate rate);
 
@@ -23,6 +29,9 @@ class PathBuffer {
   Seconds peak_queue_{};
   double trips_nearly_full_ = 0;  // Since the last overflow.
   int overflows_ = 0;
+  double trips_since_loss_ = 0;
+  int64_t doubtful_losses_ = 0;
+  std::pair<Seconds, int> before_losses_;  // The buffer and the overflows.
 };
 
 }  // namespace taketurns

@@ -49,5 +49,14 @@ TEST_F(Ring8, NewsLapsesInSilence) {
   EXPECT_EQ(slowest(4), 0.8);
 }
 
+TEST_F(Ring8, NewsLapsesSoonerOnAShortPath) {
+  for (int sample = 0; sample < 1000; ++sample) workers_[4].on_round_trip(100us);
+  own_[5] = 0.2;
+  exchange(8);
+  EXPECT_NEAR(slowest(4), 0.2, 0.005);
+  now_ += 1ms;
+  EXPECT_EQ(slowest(4), 0.8);
+}
+
 }  // namespace
 }  // namespace taketurns

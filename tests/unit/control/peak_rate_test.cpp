@@ -136,5 +136,15 @@ TEST_F(Peak, KeepsOnlyAFewTimesItsShareOnceItsGuessIsInDoubt) {
   EXPECT_EQ(peak.alone(), peak.best() * 4);
 }
 
+TEST_F(Peak, AGuessThatWasDoubtedInACrowdRecoversWithTheFlowsShare) {
+  PeakRate peak(params_, kGigabit, true);
+  carry(peak, kGigabit / 10, 100, Share::steady);
+  for (int drain = 0; drain < 4; ++drain) peak.doubt_guess(params_.max_guess);
+  EXPECT_NEAR(peak.alone() / kGigabit, 0.4, 0.02);
+  carry(peak, kGigabit / 3, 100, Share::steady);
+  peak.restore_guess(params_.max_guess);
+  EXPECT_NEAR(peak.alone() / kGigabit, 1, 0.02);
+}
+
 }  // namespace
 }  // namespace taketurns

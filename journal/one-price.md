@@ -1,0 +1,42 @@
+# One price for all the flows on a link
+
+[The merged law](merged-price-law.md) took no turns at 400 Gbit/s, in long bursts, or on the whole mission at its true rate. Nearly every cause was the same:
+**something that each flow estimates by itself entered its price or its weight.** A job is as slow as its slowest flow, so one handicapped flow in fifty is enough.
+
+Figures are simulated, on two to eight tuning seeds, and runs are chaotic. "Rings" and "ranks" are the two 400 Gbit/s files with bursts and pauses cut to 40%.
+Each gain is against the build just before that change.
+
+## Causes and fixes
+
+| What differed between flows | Fix | Gain by itself |
+| --- | --- | --- |
+| The learned buffer. Packets that overtook each other on hashed paths counted as an overflow. In a run that dropped nothing, flows learned 44 to 111 µs for 200, or kept 10 ms. Those that kept it allowed for 49 µs of noise and not 15, and took the link. | An overflow is forgotten once all its losses have proved spurious. | Over 70% of that run's samples keep the whole budget, against under 10%. |
+| The level and the noise, which followed the measured jitter. A slow flow measures none. A weight of 1 also asked for only 5 µs of queue. | A fast flow's queue is 2.2 times longer, by at most 50 µs, whatever it measures. The knee counts the noise. | With the first form of it, rings went from 1.21 to 1.08 and ranks from 1.63 to 1.39. |
+| The budget. A rank that lags spends more, so it bids less next time. Ranks of one job opened at 0.35 and at 0.64 for good. | A fast flow's long pause earns more. | Ranks went from 1.14 to 1.03. |
+| The job's progress. A barrier message's one report stood for 10 ms, which is a whole burst, and cut that rank's weight to a quarter. | A report lapses after eight round trips. | Ranks went from 1.30 to 1.16, with a small change to the noise. |
+| When the queue seemed empty. The first flows to see that refilled it, the others' drains failed, and they claimed against each other. | A fast flow leaves it empty for three times its length. | The loss in the first 0.4 s of ranks went from 8.2% to 0.17%. |
+| The rate alone. A stated rate that was doubted in the first crowded burst stayed at 0.4 of the link's. | It recovers as the flow measures more. | The scenario overload had 8 to 14 late bursts of that flow, and has none. |
+
+Four more changes came with these.
+
+- **A gain of 0.4 for fast flows** took measured-ranks from 1.12 to 1.06.
+- **The floor comes late only for long bursts of jobs that compute.** [For all bursts](late-floor.md) it had failed eight tests. With a wait of 0.6 solo times, a floor of 0.93 gave
+  long-bursts 1.035 for 1.20, but a burst beside a `fair` job that never pauses broke the bound. At 1.63 that job broke it. It is 1.3.
+- **A queue on the way back no longer speeds a flow up.** Applied to any rise of the round trip, that made false claims more common, so it needs a measured queue.
+- **An erratic path's bends count as noise,** as in [an earlier law](delay-floor.md). A lone ring on 2 ms went from 1.24 to 1.17 with 100 µs of jitter, where `fair` has 1.16 and CUBIC 1.07.
+  With absences of 5 ms too it went from 1.44 to 1.25, against 1.27 and 1.12. **With 1 ms of jitter it gains nothing** (1.47 to 1.44, against 1.29 and 1.31).
+  On paths of few packets it gave the mesh 135 late bursts, so it does not apply there.
+
+## What failed
+
+| Idea | Result |
+| --- | --- |
+| A longer queue only where a flow measures jitter, to spare quiet hosts | Levels within a job ran from 130 to 290 µs. |
+| Doubling a short buffer after some round trips without loss | Spurious losses shortened it again at once. |
+| A knee at 0.35 or 0.45 of a fast flow's buffer | Less loss on two clusters, but ranks ran at 1.15 to 1.22. |
+| No knee for slow flows | A crowd gained up to 0.12, and the mesh had twice as many late bursts. |
+| The pause's bonus for slow flows too | The mesh had 18 late bursts for 10. |
+| No budget | Ranks gained 0.22, but greedy lost 0.08, with three times as many bursts over the bound. |
+| More weight by age and less by progress | Ranks went from 1.30 to 1.38. |
+| A gentle opening for slow flows | FSDP on a lightly used link lost 1.28 times what it does under `fair`. |
+| Patient drains for slow flows in a crowd | False claims were as common. |
