@@ -29,8 +29,8 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [00-why-turns-emerge](00-why-turns-emerge.md) | Give a burst more weight as it progresses, so that any offset between jobs grows. | Stands |
 | [small-law](small-law.md) | Set the rate to a bid divided by a power of the queue, and give each job a budget of weight. | Stands |
 | [merged-price-law](merged-price-law.md) | Use one curve for all rates, learn the buffer, and wrap the law in its guard. | Stands |
-| [one-price](one-price.md) | What each flow estimated by itself set its share, at true rates and in long bursts. | Current |
-| [late-floor](late-floor.md) | Why the price law misses its targets, and a patch for long bursts, crowds and overload. | Not merged |
+| [one-price](one-price.md) | What each flow estimated by itself set its share, at true rates and in long bursts. | Stands |
+| [late-floor](late-floor.md) | Why the price law misses its targets, and a patch for long bursts, crowds and overload. | Partly merged |
 | [bound](bound.md) | Apply the floor last, and detect competing traffic by drains that all flows make together. | Stands |
 | [delay-floor](delay-floor.md) | Correct the measured queue for packet size, the sender's own lead, clock drift and jitter. | Stands |
 | [busy-hosts](busy-hosts.md) | Keep the host's transmit queue filled, so that a descheduled sender does not idle the link. | Stands |

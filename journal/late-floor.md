@@ -2,7 +2,7 @@
 
 [The merged law](merged-price-law.md) takes turns badly on long bursts, in crowds and at 400 Gbit/s. Traces and ablations found most of the causes.
 [A patch](alternatives/late-floor.patch) cures three cases, but **it is not merged, since it fails eight tests.** All figures are simulated.
-They are from a build that set the patch's constants at run time.
+They are from a build that set the patch's constants at run time. [Parts of it were merged later](one-price.md).
 
 ## Causes
 
