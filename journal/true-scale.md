@@ -89,3 +89,14 @@ until their mean stays within 3% of what it was before.
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `mesh --scale 8` | earlier | 1.224 | 1.185 | 1.14% | 0 of 7,801 | 1.76, 0 | 1.72, 2 |
 | | its `fair` | 1.275 | | 0.10% | 1 of 7,471 | 1.75, 1 | 1.75, 0 |
+
+That is 0.039 above the central order, where the aim was 0.03, with eleven times the loss of `fair`.
+
+`heavy-tailed-cut --scale 200` has 2,048 workers in 56 jobs, at 1 Gbit/s with a buffer of 5 ms. Under the earlier law it gave 1.205, with 0.004% loss and none of 1,824 bursts over the
+bound, in 640 core-seconds. The bystanders' 99th percentile was 1.348 after the dead spine and 1.284 after the relaunch, and the iterations to recover were: 0, and 0.
+Neither `fair` nor the central order was played to its end, so there is nothing to set it against.
+
+## Not played
+
+The shared machine had no room for these: the 16,384 workers of `heavy-tailed` at any scale, the mesh with nothing scaled, `fair` on the whole `mission`, and any fault under the later law.
+The central order gives 1.012 on `mission`. On `heavy-tailed` it had not ended after 870 core-seconds.
