@@ -53,6 +53,8 @@ The misses in lost time:
 | Under the plugin, without overlap | 3 of 12 | Up to 27% |
 | Two in turns, which lose 1% | 2 of 6 | 0.3% of their time |
 
+One more run, with the final law, named every fault and blamed nobody else. Lost time was within a fifth for 23 of 25 jobs.
+
 Two earlier runs played all 14 cases at once on 12 cores. Even a lone job's rate then varied twofold. There, and once more on a busy
 machine, two jobs on separate links were said to meet.
 
