@@ -9,13 +9,13 @@ the code of that time, and [the results](../docs/results.md) have the current on
 | Question | Read, in this order |
 | --- | --- |
 | Why do jobs fall into turns? | [Why turns emerge](00-why-turns-emerge.md) |
-| Why is the control law as it is? | [The small law](small-law.md), [the bound](bound.md), [the price law](merged-price-law.md) |
+| Why is the control law as it is? | [The small law](small-law.md), [the bound](bound.md), [the price law](merged-price-law.md), [one price](one-price.md) |
 | Why not build on TCP or QUIC? | [A transport on UDP](own-udp-transport.md), [many paths](many-paths.md) |
 | How does delivery survive crashes? | [Delivery](delivery.md), [fencing](fencing.md), [resuming](resuming.md) |
 | How does a job survive a lost rank? | [One failure detector](one-failure-detector.md), [shrinking](shrinking.md) |
 | What limits the speed? | [The cost of a byte](cost-of-a-byte.md), [shards against the limit](shards-against-the-limit.md), [plans](plans.md) |
-| Where does it fall short? | [Real machines](real-machines.md), [a wide group](wide-group.md), [the late floor](late-floor.md) |
-| How are the promises checked? | [The fault search](fault-search.md), [the independent check](independent-check.md) |
+| Where does it fall short? | [Real machines](real-machines.md), [a wide group](wide-group.md), [true scale](true-scale.md) |
+| How are the promises checked? | [The fault search](fault-search.md), [the independent check](independent-check.md), [its outcome for 0.4](independent-check-0.4.md) |
 | Has this bug been seen before? | `grep -ril WORD journal/bugs`. Each bug has a page, named after its symptom. |
 
 The rest of this page lists every decision by subject: [the control law](#the-control-law), [the protocol](#the-protocol),
