@@ -19,9 +19,16 @@ All flows had opened at their peak rates. Each direction's queue then enlarged t
 
 On real sockets, six rounds then had 0 to 2 of 20 bursts late, by up to 3.9 times the equal-share time.
 
-**[The patch](alternatives/two-way-queues.patch) is not applied, so the fault is open.** With it, `guard_takes_a_crowd_on_fast_nics_for_tcp` had 3.7% of its bursts late against a limit of 2%,
-`tcp_on_two_trunks` had 4.05% against 4%, and `overload` had 12 late by the replay. Find out first which of its three changes does that.
-The patch also spares long paths and split flows the second row, which was added after these figures were taken.
+The law now has the second row. That opening for every flow broke three tests of the bound, and slowed FSDP on a lightly used link. These are narrower forms of it:
+
+| The lower opening applies | Result |
+| --- | --- |
+| After acks have waited in a long queue, and a burst got under 0.35 of the peak | It passes in the simulator. On real sockets, two rounds had 4 and 13 of 20 bursts late. |
+| After both buffers were nearly full at once | A third of the simulated bursts are late. |
+| **After acks have waited in a long queue** | Twelve real rounds had 0 to 4 of 20 late, by up to 3.8 times the equal-share time. The script passes. |
+
+**[That patch](alternatives/two-way-queues.patch) is not applied, so the fault is open.** Those rounds ran on a late draft of the law, and the whole virtual suite has not run with it.
+Four real DDP jobs took 53.8 and 56.3 s with it, against 47.9 to 56.4 without, so time that on an idle machine first.
 
 ## The all-to-all
 
@@ -38,8 +45,8 @@ round trip, and a change of weight was dropped whenever its sample happened to m
 | It opens at 0.7 of its part, and a rack's hosts divide one bid | 1.05 to 1.20 | 1.10 to 1.28 |
 | **A rank's flows that meet a queue are pulled toward their mean** | 1.01 to 1.03 | 1.01 to 1.09 |
 
-Those rows include the patch above. Split flows then took too small a share, since they met each other in their NIC and took that for a queue. They now allow for it.
-Without the patch, on two new seeds, equal jobs run at 1.01 and at most 1.08. The wide one still takes 0.72 to 0.74 of an uplink beside a ring, against 0.77 before.
+Those rows include the lower opening for every flow. Split flows then took too small a share, since they met each other in their NIC and took that for a queue. They now allow for it.
+Without that opening, on two new seeds, equal jobs run at 1.01 and at most 1.08. The wide one still takes 0.72 to 0.74 of an uplink beside a ring, against 0.77 before.
 
 | Also tried | Result |
 | --- | --- |
@@ -63,7 +70,8 @@ These are shares of an uplink beside a ring under `fair`, where a second ring ge
 
 Two errors had cancelled. A split flow allowed for ten times a ring's noise. But it times mostly probes, which read 250 us where packets read 145: a probe follows a full packet through the later hops,
 and the packets' floor is too high until one has met an empty path. The constants of the last row were fitted on these shapes.
-In the two tests of the share, the ratio of the times was 0.94 to 1.08 and 0.87 to 1.06 over eight seeds. The 4 by 2 with small blocks still takes 0.6, and two of them run at 1.01 to 1.25.
+In the two tests of the share, the ratio of the times was 0.94 to 1.08 and 0.87 to 1.06 over eight seeds, and 0.87 to 1.19 and 0.93 to 1.02 over twenty new ones under the law of abaa855d.
+The 4 by 2 with small blocks still takes 0.6, and two of them run at 1.01 to 1.25.
 Without the lower opening, that is 0.64 and 1.00 to 1.18.
 
 **Still open:** calls that keep the budget take up to 0.8 and no turns. One run of `two_jobs.py --call all_to_all` on real sockets, with no stated rate, gave 1.28 against 1.30 under `fair`.
@@ -93,7 +101,7 @@ With 16 hosts that state 20 times their rate, losses fell from 23% and 34% to un
 
 ## Styles of training
 
-That patch's lower opening also speeds up short collectives, under both policies. These are milliseconds lost in an iteration of `training_bench`, over 3 seeds before and 12 after.
+The lower opening for every flow also speeds up short collectives, under both policies. These are milliseconds lost in an iteration of `training_bench`, over 3 seeds before and 12 after.
 
 | Style | Before | `fair` before | After | `fair` after |
 | --- | --- | --- | --- | --- |
@@ -103,3 +111,10 @@ That patch's lower opening also speeds up short collectives, under both policies
 | short-pipeline | 30 | 21 | 28 | **21** |
 
 With it, both pipelines lose more than under `fair`. Ignoring the neighbour's progress during a declared send made them worse, at 93 and 31.
+
+Under the law of abaa855d, over three seeds, the four styles lose 68, 78, 88 and 29 ms, against 57, 63, 88 and 25 under `fair`. Just before that law, over four seeds, both kinds of FSDP lost 63.
+
+## Real jobs on a busy machine
+
+Under that law, `real_jobs.py like` took 47.9, 49.4, 52.0 and 56.4 s, against 50.8 and 50.9 on Gloo and 42.3 alone. The jobs had four cores of their own, but the machine's other cores were overloaded.
+Gloo's time did not vary, so the spread is ours, and its cause was not traced. The earlier law took 53.3 and 56.9. `unlike` took 54.3 and 55.7, against Gloo's 56.3.
