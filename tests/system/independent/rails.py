@@ -26,7 +26,7 @@ class Rails(Namespaces):
 
     @staticmethod
     def ip(host: int, nic: int = 0) -> str:
-        return f"10.77.{nic}.{host + 1}"
+        return f"10.61.{nic}.{host + 1}"
 
     @staticmethod
     def port(host: int, nic: int) -> str:
