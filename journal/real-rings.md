@@ -41,3 +41,15 @@ as in a tick or a pause of the virtual machine. A longer queue would cover more 
 
 **Four rings at 10 Gbit/s still drop 2% to 4% of their batches,** and about 0.2% at 25. Smaller batches while a link is contended are the next thing to try.
 At 40 Gbit/s, eight workers with 30 cores among them no longer take turns, and a lone ring at 50 runs at 1.16 to 1.26. The lab's workers use one shard.
+
+## Two sittings before release 0.4
+
+[The results](../docs/results.md#jobs-that-share-a-link) give both. The noisy one came first. Its virtual cores waited 11 to 15 s for the host's in each run of 113 s, and it lacked e4558a1a, as do
+the page's shipped scenarios and fault search. Its poor figures might have come from the new law, so the final code then ran by turns against ae241b2c. The cores waited at most 0.3 s in those runs.
+
+| Four rings | 10 Gbit/s | 25 Gbit/s |
+| --- | --- | --- |
+| ae241b2c | 1.028, 1.036, 1.020 | 1.067, 1.083, 1.100 |
+| 35cbac8d | 1.022, 1.025, 1.031 | 1.059, 1.070, 1.097 |
+
+So the new law neither gains nor loses there. The two were not compared on a noisy host.
