@@ -2,7 +2,7 @@
 
 Shrinking and growing, several NICs, the two-class plugin, the plugin's new failure detector, the portable wheel, `compare` and `status` had been
 tested only by their authors. [The list of promises](promises.md) gained the sections M, I, R and U, and [the independent check](independent-check.md)
-gained five checks. The runs shared 20 cores with other work, at a load of 20 to 65. Only `neighbours` had cores to itself.
+gained five checks. The runs shared their cores with other work, at a load of 20 to 130, unless they are called quiet.
 
 | Check | What runs | What it judges |
 | --- | --- | --- |
@@ -70,3 +70,35 @@ No fault was planted for `nccl-nics`, which failed on a real one, nor for the bu
 | The search of agreements allows `no_quorum` if a killed rank had voted without one that was named for exclusion | Weaker, and narrow. It is the price of the safe quorum |
 | `OfASenderThatFlushesEachStepEndAfterBothRestart` first waits 3.25 s | Weaker. After a receiver's reboot and a sender's loss of state, data moves in 3.25 s, where the test allowed 0.5 s. It is the price of the fix to fencing |
 | `AJobOutwaitsAnOutageOfAnHour` wants 26 bursts after a kill and 29 after a pause, where it wanted 27 | Weaker by one burst after a kill, for the same cause, and stricter after a pause. It now also times the first burst, and a new test bounds the wait from below |
+| `FsdpOnALightlyUsedLink` became an expected failure, with a limit of 1.15 on 100 seeds in place of 1 on 10 | **Weaker.** By its author's runs, the old test also failed on 4 to 7 other sets of seeds in 10 before the new law |
+
+## The repeat after the last fixes
+
+This ran on `e4558a1a`, with seed 7309, at a load of about 120 on 32 cores. The two checks of PyTorch used a wheel of `60e213ec`, which lacks one small change to the law.
+
+| Run | Count | Result |
+| --- | --- | --- |
+| All 54 steady checks | 29 GB, 133,448 messages, 101,701 slices | **All passed.** Stalled in 0.84 s and data in 0.06 s at worst |
+| `generations`, twice more for 200 s | 93 faults and 77,940 records of results | Kept. Next generation 0.82 s after a kill, and a stall of 0.28 s for a NIC, at worst |
+| `simulated-churn` | 8 scenarios and 8,050 bursts | None over either bound. All were faster than `fair` |
+| `neighbours`, three times | 2,813 bursts under both policies | None over the bound of 0.397 s. The longest under `taketurns` took 0.278 s |
+| `kill_storm.py --power-cuts` | 70 power cuts and 30 stops | No violation |
+
+The first attempt at the power cuts failed, since `send` met an I/O error on the remounted disk and reported it. Other checks' mount namespaces
+had probably kept the stopped file system alive. The same seed passed in a mount namespace of its own.
+
+**The gain on real sockets was small on this busy machine, and the final law was not measured here on quiet cores.** These are the slowdowns of `neighbours` once it has settled:
+
+| Build | Cores | `taketurns` | `fair` |
+| --- | --- | --- | --- |
+| `7f343532` | Quiet | 1.002 | 1.179 |
+| `e4558a1a` | Busy | 1.182, 1.156, 1.168 | 1.226, 1.211, 1.246 |
+| A wheel from shortly before the final law | Busy | 1.145 | 1.271 |
+| That wheel, side by side with the next, after 25 iterations | Busy | 1.156, 1.136, 1.194 | |
+| `e4558a1a` | Busy | 1.170, 1.161, 1.199 | |
+
+So the final law accounts for at most 0.03 of the step from 1.002. The load is the likely cause of the rest, but a change between the first and the third row is not ruled out.
+
+Not checked: several machines, real NCCL and RDMA, burst times under the two-class plugin, changing groups of over 8 under faults, the wheel on an old system,
+and `status` under Prometheus. C++'s `shrink`, `grow` and `join` were reached only through C and Python. The checks of `status`, `compare` and the wheel's
+own binaries were made by hand, and not repeated in full.
