@@ -60,12 +60,11 @@ int play_demo(const DemoOptions& options) {
   const Result turns =
       play(link, link.scenario(LabPolicy::taketurns, options.duration), options.out / "taketurns", style);
 
-  if (!fair.kept_time || !turns.kept_time) {
-    fmt::print("\nThe machine was too busy for the two runs to be compared. Try again when it is idle.\n");
-  } else if (fair.rhythm && turns.rhythm) {
+  if (fair.rhythm && turns.rhythm) {
     const double saved = 1 - turns.rhythm->slowdown / fair.rhythm->slowdown;
     fmt::print("\nTaking turns made an iteration {:.0f}% {}, with no scheduler and no message between jobs.\n",
                100 * std::abs(saved), saved >= 0 ? "shorter" : "longer");
+    if (saved < 0 && !turns.kept_time) fmt::print("The machine may be too busy. Try again when it is idle.\n");
   }
   fmt::print("For the whole story: {} report {} {}\n", options.program, (options.out / "taketurns").string(),
              (options.out / "fair").string());
