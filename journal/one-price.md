@@ -81,3 +81,11 @@ On real sockets, three alternating runs of `bench/kernel/true_rates.py` gave the
 | Four rings at 25 Gbit/s | 1.064 to 1.116, with 1,500 to 3,000 | 1.072 to 1.118, with 3,700 to 5,200 |
 | One ring at 10 Gbit/s | 1.020 to 1.029 | 1.016 to 1.021 |
 | One ring at 25 Gbit/s | 1.032 to 1.085 | 1.026 to 1.030 |
+
+## Two alarms on slow links
+
+On an overloaded machine, `equal-jobs-never-take-turns-on-a-long-link` failed two of three runs under this law. On an idle one, three alternating runs gave 190, 195 and 191 ms, against
+191, 191 and 192 under the previous law and 191 alone.
+
+The independent check `neighbours` is undecided. Under equal load, the previous law was 0.5% to 2% better in all three pairs. On the idle machine, five of six runs were cut short by a time limit of 80 s.
+The one that ended, under this law, failed: 1.032 after 50 iterations, against 1.010 under `fair`.
