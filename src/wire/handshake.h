@@ -7,7 +7,7 @@
 
 namespace taketurns {
 
-inline constexpr uint8_t kWireVersion = 4;
+inline constexpr uint8_t kWireVersion = 5;
 /// A bit for each later addition to this wire version that both ends must understand.
 inline constexpr uint64_t kFeatures = 0;
 using Nonce = std::array<std::byte, 16>;

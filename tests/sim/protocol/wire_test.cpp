@@ -110,7 +110,7 @@ TEST_P(OtherVersion, IsNamedInTheSendersError) {
   EXPECT_THAT(sender.status().error->what(), HasSubstr("wire version " + std::to_string(GetParam())));
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, OtherVersion, testing::Values(2, 3, kWireVersion + 1));
+INSTANTIATE_TEST_SUITE_P(Versions, OtherVersion, testing::Values(2, 3, 4, kWireVersion + 1));
 
 TEST_F(Wire, WelcomeGrantsOnlyKnownFeaturesAndSkipsUnknownOptions) {
   std::optional<uint64_t> granted;
