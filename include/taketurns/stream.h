@@ -144,6 +144,10 @@ struct StreamOptions {
   /// For an ephemeral stream whose peer is monitored otherwise: it sends nothing while all is acknowledged. Once it has
   /// opened, only a sender with data notices a silence, after 1.4 s. Both ends must agree.
   bool sleeps_when_idle = false;
+  /// Once a durable end has attached, a peer whose state does not name it fails it with Error(fenced), until the stream
+  /// is reopened. That peer may have lost its folder, and with it all knowledge of this end's successor, or may be
+  /// another worker. Set this to go on with such a peer, if the application itself checks whose data it holds.
+  bool accepts_new_peer = false;
 };
 
 struct SenderOptions : StreamOptions {
