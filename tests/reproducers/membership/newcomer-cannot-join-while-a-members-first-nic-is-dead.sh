@@ -3,7 +3,7 @@
 # group goes on over the second, as promised. A replacement then asks to join. It knows that member only by the dead
 # address, so it is excluded after `silence`, as often as it tries (I1, I4, M1).
 # CONTROL=1 takes the member's second NIC down instead.
-. "$(dirname "$0")/../lib/rails.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 import time
 from array import array

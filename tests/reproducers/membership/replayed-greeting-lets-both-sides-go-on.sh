@@ -4,7 +4,7 @@
 # bytes again on connections of its own, and closes them. It never touches a connection of the job.
 # Rank 2 is a minority, so it must not go on too.
 # With CONTROL=1, the client sends zeros instead.
-. "$(dirname "$0")/../lib/cluster.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 import socket
 import taketurns as tt

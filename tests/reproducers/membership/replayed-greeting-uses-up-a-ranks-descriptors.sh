@@ -3,7 +3,7 @@
 # on 1,100 connections of its own. The ranks have the usual limit of 1,024 descriptors, and must still be able to open a
 # file, as for a checkpoint.
 # With CONTROL=1, it sends zeros instead.
-. "$(dirname "$0")/../lib/cluster.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 import resource
 import socket

@@ -2,7 +2,7 @@
 # Two ranks have two NICs each. They have no free descriptor for the 3 s in which they first meet, and then plenty.
 # Some seconds later one host's first NIC drops all packets, and the traffic must move to the second.
 # With CONTROL=1, descriptors never run out.
-. "$(dirname "$0")/../lib/cluster.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 import contextlib
 import resource

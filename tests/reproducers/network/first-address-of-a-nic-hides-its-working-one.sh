@@ -2,7 +2,7 @@
 # Two hosts have two NICs each, on two subnets. Each second NIC also has an address that only its own host can use, and
 # Linux lists that one first. The first NIC of one host then fails, and its traffic must move to the second.
 # With CONTROL=1, there is no such address.
-. "$(dirname "$0")/../lib/cluster.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 from cluster import *
 from procs import *

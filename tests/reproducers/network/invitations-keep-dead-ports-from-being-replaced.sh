@@ -4,7 +4,7 @@
 # each invitation ties rank 0's Hellos to a port that it already has. No port is ever replaced, and the group fails
 # with an error that blames a firewall (N2, N3).
 # CONTROL=1 opens a plain stream each way on the same network, so that there are no invitations.
-. "$(dirname "$0")/../lib/rails.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -2,8 +2,8 @@
 # Two ranks list two NICs each in TAKETURNS_INTERFACE, and run in a sandbox that forbids netlink. The first NIC then
 # fails. The job must go on, or else have been refused or warned at its start that the list cannot be used.
 # With CONTROL=1, netlink is allowed.
-. "$(dirname "$0")/../lib/cluster.sh"
-cc -shared -fPIC "$OWN/no_netlink.c" -o "$WORK/sandbox.so" || exit 2
+. "$(dirname "$0")/../lib/fabric.sh"
+cc -shared -fPIC "$LIB/no_netlink.c" -o "$WORK/sandbox.so" || exit 2
 run_python <<'PY'
 import taketurns as tt
 from cluster import *

@@ -4,7 +4,7 @@
 # up, and packets stay in its queue. The first NIC is healthy throughout, so nothing may fail.
 # The sockets get the buffers that net.core.wmem_max=212992 grants, which is the default of Debian 12.
 # With CONTROL=1, the switch drops that NIC's packets instead.
-. "$(dirname "$0")/../lib/nics.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 cc -shared -fPIC -x c - -o "$WORK/stock.so" <<'C' || exit 2
 #include <errno.h>
 #include <sys/socket.h>

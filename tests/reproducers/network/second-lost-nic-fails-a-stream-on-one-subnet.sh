@@ -3,7 +3,7 @@
 # receiver's first NIC is removed, and the receiver restarts. That NIC comes back, and 1.5 s later the second is removed.
 # One NIC is healthy at all times, so the stream must go on. It is played on eight pairs of hosts at once.
 # With CONTROL=1, the hosts have the ARP settings of docs/nics.md, which it gives as the alternative to IPv6.
-. "$(dirname "$0")/../lib/nics.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 import logging
 from concurrent.futures import ThreadPoolExecutor

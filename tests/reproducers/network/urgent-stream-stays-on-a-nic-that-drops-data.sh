@@ -2,7 +2,7 @@
 # Two hosts have two NICs each, on two subnets, and a sender sends urgent messages of 3,000 bytes. The receiver's NICs take
 # turns to drop every packet of over 400 bytes silently, with a healthy pause in between. One NIC is always healthy, so
 # the stream must go on. It is played twice. With CONTROL=1, the faulty NIC drops all packets.
-. "$(dirname "$0")/../lib/nics.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 import logging
 import taketurns as tt

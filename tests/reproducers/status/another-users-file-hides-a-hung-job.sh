@@ -4,7 +4,7 @@
 # `status` must still report the stuck rank. This needs root, to act as two users.
 # With CONTROL=1, there are no such copies.
 export NEEDS_ROOT=1
-. "$(dirname "$0")/../lib/cluster.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 import glob
 import subprocess

@@ -2,7 +2,7 @@
 # A healthy job shares its status folder with one file of 3 MB that anyone could have put there. The file is well formed,
 # and lists 100,000 endpoints. `taketurns status` must still report the job, within 20 s.
 # With CONTROL=1, the file lists one endpoint.
-. "$(dirname "$0")/../lib/cluster.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 import subprocess
 from cluster import *

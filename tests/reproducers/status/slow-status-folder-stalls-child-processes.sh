@@ -3,7 +3,7 @@
 # command, and starts and joins a forked worker, as a data loader does in each epoch. Neither touches that folder, so
 # neither may wait for it.
 # With CONTROL=1, the folder is fast.
-. "$(dirname "$0")/../lib/cluster.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 import multiprocessing
 import subprocess

@@ -3,7 +3,7 @@
 # What `elastic.address()` returns on that rank afterwards still names only the dead NIC, so `elastic.join` times out,
 # and the members stand still in `elastic.grow` for as long (I1, I4, M5).
 # CONTROL=1 silences the second NIC instead.
-. "$(dirname "$0")/../lib/rails.sh"
+. "$(dirname "$0")/../lib/fabric.sh"
 run_python <<'PY'
 import os
 import time
