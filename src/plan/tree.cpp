@@ -88,11 +88,14 @@ TreeNode::TreeNode(const Topology& topology, int root, const TreeShape& shape) {
     parent = relay_at(between.parent);
   }
   for (const Subtree& child : within.children) children.push_back({rank_at(node, child.top), child.end - child.begin});
-  if (topology.rank() != relay_at(node)) return;
   for (const Subtree& child : between.children) {
-    size_t ranks = 0;
-    for (int below = child.begin; below < child.end; ++below) ranks += ranks_at(below).size();
-    children.push_back({rank_at(child.top, 0), static_cast<int>(ranks)});
+    int ranks = 0;
+    for (int below = child.begin; below < child.end; ++below) ranks += static_cast<int>(ranks_at(below).size());
+    if (topology.rank() == relay_at(node)) {
+      children.push_back({rank_at(child.top, 0), ranks});
+    } else if (place == 0) {
+      std::ranges::find(children, relay_at(node), &Child::rank)->ranks += ranks;
+    }
   }
 }
 
