@@ -30,13 +30,14 @@ struct Block {
 };
 
 double budget_of_nic(const PathModel& path, Duration queue_budget) {
-  return kRoundTripsInFlight * 2 * path.bytes_per_hop() +
-         kQueueInFlight * to_seconds(queue_budget) * path.rate.bytes_per_second();
+  return kRoundTripsInFlight * 2 * static_cast<double>(path.bytes_per_hop()) +
+         kQueueInFlight * to_seconds(queue_budget) *
+             Rate::bits_per_second(1e6 * path.megabits_per_second).bytes_per_second();
 }
 
 bool needs_budget(const PathModel& path, size_t flows_on_nic, double bytes_on_nic) {
   const bool can_pace = path.is_rate_stated && path.round_trip < kMaxPacedRoundTrip &&
-                        bytes_on_nic >= kMinPacedRoundTrips * 2 * path.bytes_per_hop();
+                        bytes_on_nic >= kMinPacedRoundTrips * 2 * static_cast<double>(path.bytes_per_hop());
   return flows_on_nic > (can_pace ? kMaxPacedFlows : kMaxFlowsWithoutBudget);
 }
 

@@ -1,14 +1,17 @@
 // journal/plans.md has the measurements behind these choices.
+#include <utility>
+
 #include "plan/chunk_pool.h"
 #include "plan/grid_steps.h"
+#include "plan/hash.h"
 
 namespace taketurns::collective {
 namespace {
 
 /// A ring keeps a NIC busy if each hop has this many times the bytes that the NIC sends during a hop's delay.
-constexpr double kRingMargin = 2;
+constexpr uint64_t kRingMargin = 2;
 /// Below this, a direct exchange is faster. The gap between the two allows for errors in the measurement.
-constexpr double kLeastRingMargin = 1.3;
+constexpr uint64_t kLeastRingMarginInPercent = 130;
 /// A ring of fewer hosts would save the spine nothing that is worth another level.
 constexpr int kShortestRing = 4;
 /// A direct exchange in a longer row costs more in messages than it saves in hops.
@@ -18,7 +21,7 @@ constexpr int kLongestDirectRow = 64;
 constexpr int kLongestDirectRowInHost = 8;
 /// One rank sends for all that share its NIC, since flows from many endpoints hardly fall into turns with other jobs.
 /// But one rank could not fill a NIC that is faster than this.
-constexpr double kMostGigabitsOfGateway = 40;
+constexpr uint32_t kMostMegabitsOfGateway = 40'000;
 
 /// A call is cut into up to so many segments, as long as a host still sends this much for each in its first hop.
 constexpr size_t kLeastHopOfSegment = 64'000;
@@ -31,8 +34,8 @@ constexpr size_t kWindowBetweenHosts = 64;
 /// A ring leaves each rack once, so the first rows are as long as a ring can afford to be. The other levels then carry
 /// only a small part of the bytes.
 Nesting nest_hosts(int hosts, size_t size, const PathModel& path) {
-  const double longest_ring = static_cast<double>(size) / (kRingMargin * path.bytes_per_hop());
-  if (longest_ring >= hosts) return {{hosts, 1}};
+  const uint64_t longest_ring = size / (kRingMargin * path.bytes_per_hop());
+  if (std::cmp_greater_equal(longest_ring, hosts)) return {{hosts, 1}};
   if (longest_ring < kShortestRing) return nest(hosts, kLongestRow);
   const Partition rings{hosts, divide_up(hosts, static_cast<int>(longest_ring))};
   Nesting nesting = nest(rings.rows, kLongestRow);
@@ -61,6 +64,13 @@ GridRoute route_within_host(const Plan& plan, int ranks) {
 
 }  // namespace
 
+uint64_t GridRoute::hash() const {
+  uint64_t hash = extend_hash(0, shape.has_host_level, shape.has_owners, shape.feeds_ring, shape.has_gateways);
+  for (const Partition& level : shape.nesting) hash = extend_hash(hash, level.items, level.rows);
+  for (const bool each : is_ring) hash = extend_hash(hash, each);
+  return extend_hash(hash, segments, window, batch);
+}
+
 GridRoute choose_route(const Plan& plan, const Topology& topology) {
   const int hosts = topology.host_count();
   if (hosts == 1) return route_within_host(plan, topology.size());
@@ -70,16 +80,17 @@ GridRoute choose_route(const Plan& plan, const Topology& topology) {
   GridRoute route{{.has_host_level = per_host > 1,
                    .nesting = nest_hosts(hosts, size, plan.kernel != nullptr ? kNominalPath : path),
                    .has_owners = plan.call.kind != CallKind::all_reduce}};
-  auto bytes = static_cast<double>(size);
+  size_t bytes = size;
   for (const Partition& level : route.shape.nesting) {
     bytes /= level.longest();
-    route.is_ring.push_back(bytes >= kLeastRingMargin * path.bytes_per_hop() || level.longest() > kLongestDirectRow);
+    route.is_ring.push_back(100 * bytes >= kLeastRingMarginInPercent * path.bytes_per_hop() ||
+                            level.longest() > kLongestDirectRow);
   }
   const bool starts_with_ring = route.is_ring.front();
   route.shape.feeds_ring = route.shape.has_host_level && starts_with_ring;
   if (route.shape.has_host_level) {
     route.is_ring.insert(route.is_ring.begin(), topology.most_on_a_host() > kLongestDirectRow);
-    route.shape.has_gateways = !route.is_ring[0] && path.rate <= Rate::bits_per_second(1e9 * kMostGigabitsOfGateway);
+    route.shape.has_gateways = !route.is_ring[0] && path.megabits_per_second <= kMostMegabitsOfGateway;
   }
 
   const size_t first_hop =

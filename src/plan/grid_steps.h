@@ -8,6 +8,8 @@ namespace taketurns::collective {
 
 /// How a call goes through a grid. Only the rows and `segments` affect the bits of a result.
 struct GridRoute {
+  uint64_t hash() const;
+
   GridShape shape;
   /// By level. A row's members pass blocks round a ring, or else send them straight to where they are needed. Either
   /// way they send as many bytes, and add them in the same order.

@@ -20,8 +20,13 @@ void Layout::add_steps(Plan& plan) {
     return;
   }
   if (plan.call.size <= kMaxEagerBytes) return add_small_steps(plan, topology_);
-  if (kind == broadcast || kind == reduce) return add_tree_steps(plan, topology_);
+  if (kind == broadcast || kind == reduce) {
+    const TreeRoute route = choose_trees(plan, topology_);
+    plan.call.route = route.hash();
+    return add_tree_steps(plan, topology_, route);
+  }
   const GridRoute route = choose_route(plan, topology_);
+  plan.call.route = route.hash();
   add_grid_steps(plan, topology_, route, grids_.try_emplace(route.shape, topology_, route.shape).first->second);
 }
 

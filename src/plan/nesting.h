@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 #include <vector>
 
 namespace taketurns::collective {
@@ -28,14 +27,19 @@ struct Partition {
 /// The rows of each level are the items of the next, and the last level has one row.
 using Nesting = std::vector<Partition>;
 
+/// How many levels the items need if no row is longer than `limit`.
+inline int levels_for(int items, int limit) {
+  int levels = 0;
+  for (; items > 1; items = divide_up(items, limit)) ++levels;
+  return levels;
+}
+
 /// The fewest levels whose rows are no longer than `limit`, with rows about as long on each.
 inline Nesting nest(int items, int limit) {
-  int levels = 0;
-  for (int left = items; left > 1; left = divide_up(left, limit)) ++levels;
   Nesting nesting;
-  for (; levels > 0; --levels) {
+  for (int levels = levels_for(items, limit); levels > 0; --levels) {
     int length = 2;
-    while (std::pow(length, levels) < items - 0.5) ++length;
+    while (levels_for(items, length) > levels) ++length;
     items = nesting.emplace_back(Partition{items, divide_up(items, length)}).rows;
   }
   return nesting;

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bit>
 
+#include "plan/hash.h"
 #include "plan/topology.h"
 
 namespace taketurns::collective {
@@ -52,13 +52,11 @@ Plan reduction_plan(CallKind kind, size_t size, DataType type, Reduction reducti
           .kernel = find_reduce_kernel(type, reduction)};
 }
 
-void add_to_hash(uint64_t& hash, uint64_t value) { hash = std::rotl(hash ^ value, 29) * 0x9e37'79b9'7f4a'7c15; }
-
 template <class Block>
 void record_layout(Signature& call, const std::vector<Block>& blocks) {
   for (const Block& block : blocks) {
     call.size += block.size();
-    add_to_hash(call.layout, block.size());
+    call.layout = extend_hash(call.layout, block.size());
   }
 }
 
@@ -78,7 +76,7 @@ void check_rank(int rank, int size, std::string_view role) {
 
 Planner::Planner(int rank, const std::vector<Address>& members) : rank_(rank), size_(static_cast<int>(members.size())) {
   const Topology by_address(rank, members);
-  for (int member = 0; member < size_; ++member) add_to_hash(placement_, by_address.host_of(member) + 1);
+  for (int member = 0; member < size_; ++member) placement_ = extend_hash(placement_, by_address.host_of(member));
 }
 
 void Planner::check_blocks(size_t count) const {

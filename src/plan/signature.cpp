@@ -67,6 +67,8 @@ std::string describe_mismatch(const Signature& own, const Signature& other, cons
   }
   if (own.layout != other.layout)
     return fmt::format("{} and {} called {} with blocks of different sizes", self, peer, call);
+  if (own.route != other.route)
+    return fmt::format("{} and {} chose different algorithms for {}. Do they run the same build?", self, peer, call);
   constexpr std::string_view kSizesDiffer = "in {}, {} sends {} bytes to {}, which expects {}";
   return own.sent != other.expected ? fmt::format(kSizesDiffer, call, self, own.sent, peer, other.expected)
                                     : fmt::format(kSizesDiffer, call, peer, other.sent, self, own.expected);

@@ -28,10 +28,11 @@ struct Signature {
   CallKind kind = CallKind::barrier;
   DataType type = DataType::uint8;
   Reduction reduction = Reduction::sum;
-  uint8_t version = 8;
+  uint8_t version = 9;
   int32_t root = -1;
   uint64_t size = 0;      // In bytes, if every rank knows it.
   uint64_t layout = 0;    // A hash of the blocks' sizes if every rank knows them, or of the placement when joining.
+  uint64_t route = 0;     // A hash of the way that this rank has chosen for large data.
   uint64_t sent = 0;      // The bytes that this rank will send to the other,
   uint64_t expected = 0;  // and those that it expects from it.
   ElementType element;    // Stated only by calls that do not reduce.

@@ -8,7 +8,7 @@ namespace taketurns::collective {
 namespace {
 
 /// What a hop costs in the two hosts.
-constexpr Duration kTimeToPassOn = std::chrono::microseconds(10);
+constexpr std::chrono::microseconds kTimeToPassOn(10);
 /// Virtual machines state no rate, and clouds commonly give one flow this much.
 constexpr uint32_t kUnstatedMegabits = 5000;
 
@@ -34,12 +34,15 @@ std::set<int> first_neighbours(int rank, int size) {
   return ranks;
 }
 
-double PathModel::bytes_per_hop() const { return rate.bytes_per_second() * to_seconds(round_trip / 2 + kTimeToPassOn); }
+uint64_t PathModel::bytes_per_hop() const {
+  const uint64_t bits_in_two_hops = uint64_t{megabits_per_second} * (round_trip + 2 * kTimeToPassOn).count();
+  return bits_in_two_hops / 16;
+}
 
 Topology::Topology(int rank, std::span<const Site> sites, std::span<const Address> members)
     : rank_(rank),
       measured_path_{std::chrono::microseconds(median_of_known(sites, &Site::round_trip_us, 0)),
-                     Rate::bits_per_second(1e6 * median_of_known(sites, &Site::megabits_per_second, kUnstatedMegabits)),
+                     median_of_known(sites, &Site::megabits_per_second, kUnstatedMegabits),
                      median_of_known(sites, &Site::megabits_per_second, 0) > 0} {
   assert(sites.size() == members.size() && rank >= 0 && rank < std::ssize(sites));
   using Key = decltype(identifier_or_address(0, {}));

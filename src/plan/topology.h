@@ -19,21 +19,21 @@ struct Site {
 };
 static_assert(std::has_unique_object_representations_v<Site>);
 
-/// The way from one host to another.
+/// The way from one host to another. Plans are chosen in whole numbers alone, since ranks may round differently.
 struct PathModel {
   /// What a NIC sends in the time that a message takes to reach the next rank and be passed on.
-  double bytes_per_hop() const;
+  uint64_t bytes_per_hop() const;
   /// Whether a hop takes longer than sending several small messages does.
   bool is_long() const { return round_trip >= std::chrono::microseconds(500); }
 
-  Duration round_trip;
-  Rate rate;
+  std::chrono::microseconds round_trip;
+  uint32_t megabits_per_second;
   bool is_rate_stated = true;
 };
 
 /// The order of a reduction must not depend on a measurement, so it is chosen for this path. The faster fabrics have
 /// shorter round trips, and so hold about as many bytes.
-inline constexpr PathModel kNominalPath{std::chrono::microseconds(100), Rate::bits_per_second(25e9)};
+inline constexpr PathModel kNominalPath{std::chrono::microseconds(100), 25'000};
 
 /// The ranks whose numbers are a power of two away, in either direction round the group. A join needs only these.
 std::set<int> first_neighbours(int rank, int size);

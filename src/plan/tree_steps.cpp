@@ -1,10 +1,9 @@
 #include "plan/tree_steps.h"
 
 #include <bit>
-#include <cmath>
 
 #include "plan/chunk_pool.h"
-#include "plan/tree.h"
+#include "plan/hash.h"
 
 namespace taketurns::collective {
 namespace {
@@ -13,43 +12,28 @@ constexpr int kMaxRadix = 8;
 constexpr int kLongestChainInHost = 8;
 /// Handling a message costs about as much as moving these bytes. Chunks are multiples of it.
 constexpr size_t kLeastChunk = kChunkSize / 16;
-/// A chain leaves each rack once, so a tree must be this much faster to be chosen.
-constexpr double kGainForTree = 1.2;
+/// A chain leaves each rack once, so it is chosen unless it takes longer than this, compared with a tree.
+constexpr uint64_t kMostPercentForChain = 120;
 
-struct TreeRoute {
-  std::vector<TreeShape> trees;  // They carry the chunks in rotation.
+/// A chunk is passed on only once it is whole, so deep trees want small ones. At this size, waiting for so many chunks
+/// costs as much as handling all the messages.
+size_t best_chunk(size_t size, size_t waits) {
+  const size_t waits_in_percent = std::max<size_t>(100 * waits, 1);
   size_t chunk = kChunkSize;
-  double cost = 0;  // Its time, as the bytes that a NIC would send meanwhile.
-};
+  while (chunk > kLeastChunk && waits_in_percent * chunk * (chunk / kLeastChunk) > 100 * size) chunk -= kLeastChunk;
+  return chunk;
+}
 
-/// A chunk is passed on only once it is whole, so deep trees want small ones.
-TreeRoute estimate(std::vector<TreeShape> trees, int depth, double size, const PathModel& path, int per_host) {
+TreeRoute estimate(std::vector<TreeShape> trees, int depth, size_t size, const PathModel& path, int per_host) {
   const int radix = trees[0].radix;
-  const double waits = (depth - 1) * radix + per_host - 1;
-  const auto multiple = static_cast<size_t>(std::sqrt(size / kLeastChunk / std::max(waits, 0.01)));
-  const size_t chunk = std::clamp(multiple * kLeastChunk, kLeastChunk, kChunkSize);
-  const double sent = size * radix / static_cast<double>(trees.size());
+  const size_t waits = (depth - 1) * radix + per_host - 1;
+  const size_t chunk = best_chunk(size, waits);
+  const size_t sent = size * radix / trees.size();
   for (TreeShape& tree : trees) {
     tree.radix_in_host = per_host > kLongestChainInHost ? 2 : 1;
     tree.has_relays = chunk == kChunkSize;
   }
-  return {std::move(trees), chunk, sent + depth * path.bytes_per_hop() + waits * static_cast<double>(chunk)};
-}
-
-TreeRoute choose_trees(const Plan& plan, const Topology& topology) {
-  const int hosts = topology.host_count();
-  if (hosts == 1) return {{TreeShape()}};
-  const auto route = [&](std::vector<TreeShape> trees, int depth) {
-    return estimate(std::move(trees), depth, static_cast<double>(plan.call.size),
-                    plan.kernel != nullptr ? kNominalPath : topology.measured_path(), topology.most_on_a_host());
-  };
-  std::vector<TreeRoute> routes;
-  for (int radix = 1; radix <= std::min(kMaxRadix, hosts - 1); ++radix)
-    routes.push_back(route({{.radix = radix}}, tree_depth(hosts, radix)));
-  routes.front().cost /= kGainForTree;
-  routes.push_back(route({{TreeShape::Kind::first_twin, 2}, {TreeShape::Kind::second_twin, 2}},
-                         static_cast<int>(std::bit_width<unsigned>(hosts - 1))));
-  return std::ranges::min(routes, {}, &TreeRoute::cost);
+  return {std::move(trees), chunk, sent + depth * path.bytes_per_hop() + waits * chunk};
 }
 
 void pass_down(BulkPlan& bulk, const TreeNode& node, const Pieces& data) {
@@ -70,8 +54,30 @@ void pass_up(BulkPlan& bulk, const TreeNode& node, const Pieces& data, int all_r
 
 }  // namespace
 
-void add_tree_steps(Plan& plan, const Topology& topology) {
-  const TreeRoute route = choose_trees(plan, topology);
+uint64_t TreeRoute::hash() const {
+  uint64_t hash = extend_hash(0, chunk);
+  for (const TreeShape& tree : trees)
+    hash = extend_hash(hash, tree.kind, tree.radix, tree.radix_in_host, tree.has_relays);
+  return hash;
+}
+
+TreeRoute choose_trees(const Plan& plan, const Topology& topology) {
+  const int hosts = topology.host_count();
+  if (hosts == 1) return {{TreeShape()}};
+  const auto route = [&](std::vector<TreeShape> trees, int depth) {
+    return estimate(std::move(trees), depth, plan.call.size,
+                    plan.kernel != nullptr ? kNominalPath : topology.measured_path(), topology.most_on_a_host());
+  };
+  std::vector<TreeRoute> routes;
+  for (int radix = 1; radix <= std::min(kMaxRadix, hosts - 1); ++radix)
+    routes.push_back(route({{.radix = radix}}, tree_depth(hosts, radix)));
+  routes.front().cost = routes.front().cost * 100 / kMostPercentForChain;
+  routes.push_back(route({{TreeShape::Kind::first_twin, 2}, {TreeShape::Kind::second_twin, 2}},
+                         static_cast<int>(std::bit_width<unsigned>(hosts - 1))));
+  return std::ranges::min(routes, {}, &TreeRoute::cost);
+}
+
+void add_tree_steps(Plan& plan, const Topology& topology, const TreeRoute& route) {
   std::vector<TreeNode> nodes;
   nodes.reserve(route.trees.size());
   for (const TreeShape& tree : route.trees) nodes.emplace_back(topology, plan.call.root, tree);

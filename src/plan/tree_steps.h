@@ -2,10 +2,20 @@
 #pragma once
 
 #include "plan/plan.h"
-#include "plan/topology.h"
+#include "plan/tree.h"
 
 namespace taketurns::collective {
 
-void add_tree_steps(Plan& plan, const Topology& topology);
+struct TreeRoute {
+  uint64_t hash() const;
+
+  std::vector<TreeShape> trees;  // They carry the chunks in rotation.
+  size_t chunk = kChunkSize;
+  uint64_t cost = 0;  // Its time, as the bytes that a NIC would send meanwhile.
+};
+
+TreeRoute choose_trees(const Plan& plan, const Topology& topology);
+
+void add_tree_steps(Plan& plan, const Topology& topology, const TreeRoute& route);
 
 }  // namespace taketurns::collective

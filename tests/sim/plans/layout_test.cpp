@@ -9,12 +9,6 @@
 namespace taketurns::collective {
 namespace {
 
-constexpr Site kShortPath{.round_trip_us = 1, .megabits_per_second = 100};
-constexpr Site kUsualPath{.round_trip_us = 100, .megabits_per_second = 25'000};
-constexpr Site kLongPath{.nic = 3, .round_trip_us = 50'000};
-constexpr Site kFastPath{.round_trip_us = 2, .megabits_per_second = 100'000};
-constexpr std::array kPaths{kShortPath, kUsualPath, kLongPath, kFastPath};
-
 using EveryCall = testing::TestWithParam<std::string>;
 INSTANTIATE_TEST_SUITE_P(Plans, EveryCall, testing::ValuesIn(CheckedCall::kNames),
                          [](const auto& each) { return each.param; });
@@ -112,7 +106,7 @@ INSTANTIATE_TEST_SUITE_P(Plans, EveryReduction,
                          testing::Values(CallKind::all_reduce, CallKind::reduce, CallKind::reduce_scatter));
 
 TEST_P(EveryReduction, GivesTheSameBitsWhateverWasMeasured) {
-  for_seeds(12, [](Random& random) {
+  for_seeds(20, [](Random& random) {
     const std::vector<int> placement = random_placement(random);
     const size_t count = (1 + random_size(random) / sizeof(float) / placement.size()) * placement.size();
     std::vector data(placement.size(), std::vector<float>(count));
@@ -131,7 +125,7 @@ TEST_P(EveryReduction, GivesTheSameBitsWhateverWasMeasured) {
 
 // The ranks hold from half of the largest value up to all of it, so any sum overflows and any wrong weight shows.
 TEST_P(EveryReduction, AveragesWithoutOverflow) {
-  for_seeds(12, [](Random& random) {
+  for_seeds(20, [](Random& random) {
     const std::vector<int> placement = random_placement(random);
     const size_t count = (1 + random_size(random) / sizeof(double) / placement.size()) * placement.size();
     const Site path = kPaths[random.below(kPaths.size())];

@@ -11,20 +11,43 @@
 
 namespace taketurns::collective {
 
+/// `placement` gives each rank's host. All ranks have measured the path that `measured` describes, and its `nic` says
+/// among how many NICs a host's ranks are spread.
+inline std::vector<Site> sites_of(const std::vector<int>& placement, Site measured) {
+  std::vector<Site> sites;
+  for (const int host : placement) {
+    sites.emplace_back(measured).host = host + 1;
+    sites.back().nic = 1 + Random(sites.size()).below(std::max<uint64_t>(measured.nic, 1));
+  }
+  return sites;
+}
+
+/// What the steps of a BasicPaperGroup move and combine: here, the buffers' real bytes.
+struct RealBytes {
+  using Buffer = std::vector<std::byte>;
+
+  static size_t size(const Buffer& buffer) { return buffer.size(); }
+  static Buffer part(const Buffer& buffer, size_t offset, size_t size) {
+    if (offset + size > buffer.size()) throw std::out_of_range("a step reads beyond a buffer");
+    return read(buffer.data() + offset, size);
+  }
+  static Buffer read(const std::byte* from, size_t size) { return {from, from + size}; }
+  static void write(std::byte* to, const Buffer& buffer) { std::memcpy(to, buffer.data(), buffer.size()); }
+  static Buffer combine(ReduceKernel kernel, const Buffer& left, Buffer right, Operands operands) {
+    kernel(right.data(), &left.at(0), right.data(), right.size(), operands);
+    return right;
+  }
+};
+
 /// Ranks take turns at random, and are as short of memory as they can be: each takes scratch buffers only for its
 /// earliest unfinished round. A large send reads its bytes only when they are received.
-class PaperGroup {
+template <class Medium>
+class BasicPaperGroup {
  public:
   using Call = std::function<Plan(const Planner&, int rank)>;
 
-  /// `placement` gives each rank's host. All ranks have measured the path that `measured` describes, and
-  /// its `nic` says among how many NICs a host's ranks are spread.
-  PaperGroup(const std::vector<int>& placement, Site measured, const Call& call) : ranks_(placement.size()) {
-    std::vector<Site> sites;
-    for (const int host : placement) {
-      sites.emplace_back(measured).host = host + 1;
-      sites.back().nic = 1 + Random(sites.size()).below(std::max<uint64_t>(measured.nic, 1));
-    }
+  BasicPaperGroup(const std::vector<int>& placement, Site measured, const Call& call) : ranks_(placement.size()) {
+    const std::vector<Site> sites = sites_of(placement, measured);
     const std::vector<Address> members(placement.size());
     for (int rank = 0; rank < std::ssize(placement); ++rank) {
       Layout({rank, sites, members}, Settings().queue_budget)
@@ -53,9 +76,10 @@ class PaperGroup {
   }
 
   std::vector<Plan> plans;
+  Medium medium;
 
  private:
-  using Buffer = std::vector<std::byte>;
+  using Buffer = typename Medium::Buffer;
   using Stream = std::tuple<size_t, int, int>;  // The size class, the sender and the receiver.
   struct State {
     bool is_done = false;
@@ -65,6 +89,8 @@ class PaperGroup {
     size_t next_eager = 0;
     std::array<std::vector<State>, kSizeClasses> states;
   };
+
+  static void append(Buffer& buffer, const Buffer& more) { buffer.insert(buffer.end(), more.begin(), more.end()); }
 
   void list_bulk_steps(int rank) {
     for (size_t size_class = 0; size_class < kSizeClasses; ++size_class) {
@@ -83,29 +109,36 @@ class PaperGroup {
     if (ranks_[rank].next_eager == plans[rank].eager.size()) return false;
     const Step& step = plans[rank].eager[ranks_[rank].next_eager];
     if (step.kind == Step::Kind::send) {
-      Buffer& bytes = eager_[{rank, step.peer}];
-      bytes.insert(bytes.end(), step.from, step.from + step.size);
+      append(eager_[{rank, step.peer}], medium.read(step.from, step.size));
     } else if (step.is_inbound() && step.size > 0) {
       Buffer& bytes = eager_[{step.peer, rank}];
-      if (bytes.size() < step.size) return false;
-      apply(step, plans[rank].kernel, Input(bytes).first(step.size));
-      bytes.erase(bytes.begin(), bytes.begin() + static_cast<ptrdiff_t>(step.size));
+      if (Medium::size(bytes) < step.size) return false;
+      finish_eager_step(rank, step, Medium::part(bytes, 0, step.size));
+      bytes = Medium::part(bytes, step.size, Medium::size(bytes) - step.size);
     } else if (step.size > 0) {
-      apply(step, plans[rank].kernel, {step.from, step.size});
+      finish_eager_step(rank, step, medium.read(step.from, step.size));
     }
     ++ranks_[rank].next_eager;
     return true;
+  }
+
+  void finish_eager_step(int rank, const Step& step, Buffer bytes) {
+    if (step.kind == Step::Kind::reduce || step.kind == Step::Kind::combine) {
+      const Buffer left = medium.read(step.is_inbound() ? step.from : step.left, step.size);
+      bytes = medium.combine(plans[rank].kernel, left, std::move(bytes), step.operands);
+    }
+    medium.write(step.to, bytes);
   }
 
   static bool is_ready(const BulkStep& step, const std::vector<State>& states) {
     return std::ranges::all_of(step.needs, [&](int needed) { return states[needed].is_done; });
   }
 
-  static Buffer read(const BulkStep& step, const std::vector<State>& states) {
+  Buffer read(const BulkStep& step, const std::vector<State>& states) {
     Buffer bytes;
     for (const Piece& piece : step.from) {
-      const std::byte* start = piece.is_scratch() ? &states[piece.maker].buffer.at(piece.offset) : piece.memory;
-      bytes.insert(bytes.end(), start, start + piece.size);
+      append(bytes, piece.is_scratch() ? Medium::part(states[piece.maker].buffer, piece.offset, piece.size)
+                                       : medium.read(piece.memory, piece.size));
     }
     return bytes;
   }
@@ -137,10 +170,11 @@ class PaperGroup {
       if (!bytes) continue;
       if (step.kind == BulkStep::Kind::reduce) {
         const Buffer left = std::move(states[step.left].buffer);
-        plans[rank].kernel(bytes->data(), &left.at(0), bytes->data(), step.size, step.operands);
+        bytes = medium.combine(plans[rank].kernel, left, *std::move(bytes), step.operands);
       }
-      const std::byte* next = bytes->data();
-      for (const Piece& piece : step.to) std::memcpy(piece.memory, std::exchange(next, next + piece.size), piece.size);
+      size_t offset = 0;
+      for (const Piece& piece : step.to)
+        medium.write(piece.memory, Medium::part(*bytes, std::exchange(offset, offset + piece.size), piece.size));
       if (step.to.empty()) states[index].buffer = *std::move(bytes);
       has_moved = states[index].is_done = true;
     }
@@ -152,5 +186,7 @@ class PaperGroup {
   std::map<Stream, std::deque<size_t>> sends_;
   std::map<Stream, std::deque<size_t>> receives_;
 };
+
+using PaperGroup = BasicPaperGroup<RealBytes>;
 
 }  // namespace taketurns::collective

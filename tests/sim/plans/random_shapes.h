@@ -1,11 +1,18 @@
-// Placements of ranks on hosts, and sizes of calls.
+// Placements of ranks on hosts, paths between them, and sizes of calls.
 #pragma once
 
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "plan/topology.h"
 
 namespace taketurns::collective {
+
+inline constexpr Site kShortPath{.round_trip_us = 1, .megabits_per_second = 100};
+inline constexpr Site kUsualPath{.round_trip_us = 100, .megabits_per_second = 25'000};
+inline constexpr Site kLongPath{.nic = 3, .round_trip_us = 50'000};
+inline constexpr Site kFastPath{.round_trip_us = 2, .megabits_per_second = 100'000};
+inline constexpr std::array kPaths{kShortPath, kUsualPath, kLongPath, kFastPath};
 
 inline size_t log_uniform(Random& random, double least, double most) {
   return static_cast<size_t>(least * std::pow(most / least, random.uniform()));
