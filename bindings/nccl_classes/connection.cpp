@@ -81,7 +81,7 @@ Connection::Connection(const NetV11& inner, End end, ByClass<InnerComm> comms, i
       max_group_(max_group),
       comms_(std::move(comms)),
       announcements_region_(register_in(high, [&](void* comm, void** region) {
-        return inner.register_memory(comm, announcements_.data(), sizeof announcements_, kHostMemory, region);
+        return inner.register_memory(comm, announcements_.get(), sizeof(Announcements), kHostMemory, region);
       })) {}
 
 Connection::~Connection() {
@@ -108,7 +108,7 @@ Connection::Stream& Connection::stream_of(int tag) {
   }
   require(streams_.size() < kMaxTags, "a connection can carry at most 256 tags");
   return *streams_.emplace_back(std::make_unique<Stream>(
-      Stream{tag, announcements_[streams_.size()], end_ == End::sender ? make_policy() : nullptr}));
+      Stream{tag, (*announcements_)[streams_.size()], end_ == End::sender ? make_policy() : nullptr}));
 }
 
 // It stays among the free ones until the caller is given it.

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "nccl_classes/inner.h"
+#include "nccl_classes/own_pages.h"
 #include "nccl_classes/policy.h"
 
 namespace taketurns::nccl::classes {
@@ -62,6 +63,7 @@ class Connection {
     uint64_t mark;  // It depends on the block's number.
     BlockClasses classes;
   };
+  using Announcements = std::array<Announcement, kMaxTags>;
   struct Stream;
   struct Part;
 
@@ -86,7 +88,7 @@ class Connection {
   const End end_;
   const int max_group_;
   // An abort may leave the inner connection writing here until it is closed.
-  std::array<Announcement, kMaxTags> announcements_{};
+  const OwnPages<Announcements> announcements_ = make_in_own_pages<Announcements>();
   const ByClass<InnerComm> comms_;
   const InnerRegion announcements_region_;
   std::vector<std::unique_ptr<Stream>> streams_;

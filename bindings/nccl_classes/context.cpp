@@ -31,17 +31,19 @@ Context::Context(const NetV11& inner, const ByClass<CommunicatorConfig>& classes
                  {inner, classes[low], communicator, write, profiler}}} {}
 
 Context::Listener* Context::listen(int device, void* handle) {
-  Listener listener{*this, device};
+  auto listener = std::make_unique<Listener>(Listener{device});
   ByClass<InnerHandle> handles;
   for (const Class each : kClasses) {
     void* comm = nullptr;
     check(inner_.listen(contexts_[each].get(), device, &handles[each], &comm));
-    listener.listening[each] = {comm, {inner_.close_listener}};
+    listener->listening[each] = {comm, {inner_.close_listener}};
   }
   const Handle packed = Handle::pack(handles);
   std::memcpy(handle, &packed, sizeof packed);
   const std::lock_guard lock(mutex_);
-  return &listeners_.emplace_back(std::move(listener));
+  Listener* const name = listener.get();
+  listeners_.emplace(name, std::move(listener));
+  return name;
 }
 
 std::unique_ptr<Connection> Context::join(Connection::End end, int device, ByClass<InnerComm>& comms,
@@ -84,9 +86,14 @@ std::unique_ptr<Connection> Context::accept(Listener& listener) {
               });
 }
 
-void Context::close(const Listener& listener) {
+bool Context::has(const Listener* listener) {
   const std::lock_guard lock(mutex_);
-  listeners_.remove_if([&](const Listener& each) { return &each == &listener; });
+  return listeners_.contains(listener);
+}
+
+void Context::close(const Listener* listener) {
+  const std::lock_guard lock(mutex_);
+  listeners_.erase(listener);
 }
 
 void Context::set_attributes(void* attributes) {

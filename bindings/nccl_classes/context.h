@@ -1,7 +1,6 @@
 // One communicator's use of the plugin: an inner context in each class, and the connections that are being made.
 #pragma once
 
-#include <list>
 #include <map>
 #include <mutex>
 
@@ -17,7 +16,6 @@ PropertiesV11 properties_of(const NetV11& inner, int device);
 class Context {
  public:
   struct Listener {
-    Context& context;
     int device;
     ByClass<InnerComm> listening;
     ByClass<InnerComm> accepted;
@@ -30,7 +28,8 @@ class Context {
   /// These two return null until both classes are connected.
   std::unique_ptr<Connection> connect(int device, void* handle);
   std::unique_ptr<Connection> accept(Listener& listener);
-  void close(const Listener& listener);
+  bool has(const Listener* listener);
+  void close(const Listener* listener);
   void set_attributes(void* attributes);
 
  private:
@@ -57,7 +56,7 @@ class Context {
   const NetV11& inner_;
   const ByClass<InnerContext> contexts_;
   std::mutex mutex_;
-  std::list<Listener> listeners_;
+  std::map<const Listener*, std::unique_ptr<Listener>> listeners_;
   std::map<uint32_t, Attempt> attempts_;
   uint32_t last_attempt_ = 0;
 };

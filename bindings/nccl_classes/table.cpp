@@ -6,7 +6,7 @@
 #include "base/variables.h"
 #include "nccl/guarded.h"
 #include "nccl_classes/config.h"
-#include "nccl_classes/context.h"
+#include "nccl_classes/context_table.h"
 
 namespace taketurns::nccl::classes {
 
@@ -37,8 +37,13 @@ Result forwarded(const auto& action) noexcept {
   return own != Result::success ? own : of_inner;
 }
 
-Context& context_at(void* pointer) { return *static_cast<Context*>(pointer); }
-Context::Listener& listener_at(void* pointer) { return *static_cast<Context::Listener*>(pointer); }
+// It is never destroyed, since NCCL's threads may outlive main().
+ContextTable& contexts() {
+  static auto* const table = new ContextTable;
+  return *table;
+}
+
+Context::Listener* listener_at(void* pointer) { return static_cast<Context::Listener*>(pointer); }
 Connection& connection_at(void* pointer) { return *static_cast<Connection*>(pointer); }
 
 template <auto Call, class... Arguments>
@@ -78,7 +83,9 @@ Result init(void** context, uint64_t communicator, const CommunicatorConfig* giv
     const Config config = Config::from_environment(given != nullptr ? *given : CommunicatorConfig{});
     const std::lock_guard lock(init_mutex);
     const NetV11& table = *reading("TAKETURNS_INNER_PLUGIN", [&] { return &load_inner(config.inner_plugin); });
-    auto made = std::make_unique<Context>(table, config.classes, communicator, write, profiler);
+    *context = contexts().add([=, &table, classes = config.classes] {
+      return std::make_shared<Context>(table, classes, communicator, write, profiler);
+    });
     // NCCL looks for the optional calls after init().
     ncclNetPlugin_v11.make_virtual_device = table.make_virtual_device;
     ncclNetPlugin_v11.register_dma_buffer = table.register_dma_buffer != nullptr ? register_dma_buffer : nullptr;
@@ -86,13 +93,11 @@ Result init(void** context, uint64_t communicator, const CommunicatorConfig* giv
     log(LogLevel::info, fmt::format("wrapping {:?}, with the low class {} and the high class {}", config.inner_plugin,
                                     config.classes[low].traffic_class, config.classes[high].traffic_class)
                             .c_str());
-    *context = made.release();
   });
 }
 
 Result finalize(void* context) {
-  delete static_cast<Context*>(context);
-  return Result::success;
+  return forwarded([&] { contexts().finalize(context); });
 }
 
 Result devices(int* count) {
@@ -104,22 +109,26 @@ Result get_properties(int device, PropertiesV11* properties) {
 }
 
 Result set_attributes(void* context, void* attributes) {
-  return forwarded([&] { context_at(context).set_attributes(attributes); });
+  return forwarded([&] { contexts().find(context)->set_attributes(attributes); });
 }
 
 Result listen(void* context, int device, void* handle, void** listener) {
   *listener = nullptr;
-  return forwarded([&] { *listener = context_at(context).listen(device, handle); });
+  return forwarded([&] { *listener = contexts().find(context)->listen(device, handle); });
 }
 
 Result connect(void* context, int device, void* handle, void** sender, void** /*offload*/) {
   *sender = nullptr;
-  return forwarded([&] { *sender = context_at(context).connect(device, handle).release(); });
+  return forwarded([&] { *sender = contexts().find(context)->connect(device, handle).release(); });
 }
 
 Result accept(void* listener, void** receiver, void** /*offload*/) {
   *receiver = nullptr;
-  return forwarded([&] { *receiver = listener_at(listener).context.accept(listener_at(listener)).release(); });
+  return forwarded([&] {
+    const std::shared_ptr<Context> context = contexts().owner_of(listener_at(listener));
+    require(context != nullptr, "the listener's communicator has been destroyed");
+    *receiver = context->accept(*listener_at(listener)).release();
+  });
 }
 
 Result isend(void* sender, void* data, size_t size, int tag, void* region, void* profile, void** request) {
@@ -169,8 +178,9 @@ Result close(void* connection) {
 }
 
 Result close_listener(void* listener) {
-  if (listener == nullptr) return Result::success;
-  return forwarded([&] { listener_at(listener).context.close(listener_at(listener)); });
+  return forwarded([&] {
+    if (const auto context = contexts().owner_of(listener_at(listener))) context->close(listener_at(listener));
+  });
 }
 
 }  // namespace

@@ -114,6 +114,7 @@ Result accept(void* listener, void** receiver, void** /*offload*/) {
 }
 
 Result register_memory(void* comm, void* data, size_t size, int /*kind*/, void** region) {
+  mock.registered.push_back(data);
   return unless_failing([&] { *region = new Region(comm, data, size); });
 }
 

@@ -24,6 +24,7 @@ struct MockPlugin {
   int optional_receives = 0;
   int dma_buffers = 0;
   int attributes_set = 0;
+  std::vector<void*> registered;
 };
 
 inline MockPlugin mock;

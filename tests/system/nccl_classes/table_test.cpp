@@ -1,5 +1,6 @@
 // The wrapper's settings, its limits, and the calls that it only passes on.
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include "mock_plugin.h"
 
@@ -105,6 +106,41 @@ TEST(ClassTable, RefusesInnerPluginsAndPeersThatDoNotFit) {
     EXPECT_THAT([&] { Net::check(communicator.net.get_properties(0, &properties)); }, is_refused("code on the GPU"));
   }
   EXPECT_EQ(mock.open_objects, 0);
+}
+
+TEST(ClassTable, RegistersOnlyMappingsOfItsOwn) {
+  install({});
+  { const Pair pair; }
+  EXPECT_EQ(mock.registered.size(), 2);
+  for (void* const start : mock.registered) {
+    EXPECT_EQ(reinterpret_cast<uintptr_t>(start) % getpagesize(), 0);
+    EXPECT_TRUE(msync(start, 1, MS_ASYNC) != 0 && errno == ENOMEM);
+  }
+}
+
+TEST(ClassTable, ServesAChildThatPassesItsParentsFinalizedContext) {
+  install({});
+  const Communicator parent;
+  HandleBytes handle{};
+  {
+    const Communicator child;
+    void* const closed = parent.listen(handle);
+    Net::check(parent.net.finalize(parent.context()));
+    EXPECT_THAT([&] { parent.try_accept(closed); }, is_refused("has been destroyed"));
+    Net::check(parent.net.close_listener(closed));
+
+    void* const listener = parent.listen(handle);
+    Net::check(parent.net.set_attributes(parent.context(), nullptr));
+    void *sender = nullptr, *receiver = nullptr;
+    while (sender == nullptr || receiver == nullptr) {
+      if (sender == nullptr) sender = parent.try_connect(handle);
+      if (receiver == nullptr) receiver = parent.try_accept(listener);
+    }
+    Net::check(parent.net.close_sender(sender));
+    Net::check(parent.net.close_receiver(receiver));
+  }
+  EXPECT_EQ(mock.open_objects, 0);
+  EXPECT_THAT([&] { parent.listen(handle); }, is_refused("has been destroyed"));
 }
 
 }  // namespace
