@@ -190,6 +190,8 @@ void BulkRunner::post_buffers(int peer, Link& link) {
       if (progress.waits > 0 || link.staged >= kStagedAhead * width()) return;
       progress.buffer = environment_.chunks.take(step.size);
       ++link.staged;
+    } else if (!may_receive_) {
+      return;
     }
     channels_.post(peer, {step.to.empty() ? progress.buffer.get() : step.to[0].memory, step.size});
   }
