@@ -150,6 +150,7 @@ class Group::Implementation {
   /// Callbacks may go on using the group until this returns. One that calls it cannot wait for those behind it.
   void close() noexcept {
     state_.close(group_);
+    group_->is_closed = true;
     if (Deliveries::is_callback_thread()) return;
     while (const size_t left = group_->operations_not_done) group_->operations_not_done.wait(left);
   }
@@ -173,7 +174,7 @@ class Group::Implementation {
     for (const Output& output : plan.outputs) collective::check_whole_elements(output.size(), type);
     plan.call.element = type;
     plan.call.label = label();
-    plan.call.is_from_callback = Operation::State::is_in_callback() ? 1 : 0;
+    collective::CallbackName::sign(plan.call, *group_);
     return start(Kind::collective,
                  [shared = std::make_shared<Plan>(std::move(plan)), place = collective::Place::current(*group_)](
                      Communicator& communicator, Completion completion) {

@@ -20,6 +20,7 @@ struct GroupState {
   const std::weak_ptr<GroupEndpoint::State> endpoint;  // It outlives every operation that has not ended.
   std::atomic<CallOrder::Id> last_id = CallOrder::kEnd;
   std::atomic<size_t> operations_not_done = 0;
+  std::atomic<bool> is_closed = false;
 
   // These are used only with the endpoint locked.
   bool is_open = false;

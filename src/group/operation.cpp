@@ -12,19 +12,6 @@ namespace taketurns {
 namespace {
 
 std::atomic<uint64_t> operations_ended = 0;  // In all the groups of this process.
-thread_local int callbacks_running = 0;
-
-std::function<void()> counted_as_callback(std::function<void()> action) {
-  struct Running {
-    Running() { ++callbacks_running; }
-    Running(const Running&) = delete;
-    ~Running() { --callbacks_running; }
-  };
-  return [action = std::move(action)] {
-    const Running running;
-    action();
-  };
-}
 
 }  // namespace
 
@@ -49,7 +36,12 @@ void Operation::State::end(Deliveries& deliveries, const std::optional<Error>& e
   if (const Pointer due = conclude(shared_from_this())) due->list_on(deliveries);
 }
 
-bool Operation::State::is_in_callback() { return callbacks_running > 0; }
+collective::CallbackName Operation::State::name_callback() const {
+  const auto endpoint = group_->endpoint.lock();
+  collective::CallbackNames unshared;
+  return (endpoint && !endpoint->is_inherited() ? endpoint->callback_names : unshared)
+      .next(group_, kind_ == Kind::collective);
+}
 
 bool Operation::State::precede(Pointer next) {
   const std::lock_guard lock(mutex_);
@@ -186,7 +178,7 @@ bool Operation::withdraw() const {
 }
 
 void Operation::on_done(std::function<void()> action) const {
-  action = counted_as_callback(std::move(action));
+  action = state_->name_callback().given_to(std::move(action));
   if (state_->kind_ != State::Kind::collective) {
     state_->attention_.wait_from_now_on();
     return notify([&state = *state_, action = std::move(action)] {

@@ -7,6 +7,7 @@
 
 #include "engine/deliveries.h"
 #include "group/attention.h"
+#include "group/callback_name.h"
 #include "group/group_state.h"
 
 namespace taketurns {
@@ -27,8 +28,6 @@ class Operation::State : public std::enable_shared_from_this<State> {
   /// Call it with the endpoint locked, and for a group's collectives in their order.
   void end(Deliveries& deliveries, const std::optional<Error>& error, int source = -1) noexcept;
   collective::Attention attention() const { return attention_.read(); }
-  /// Whether this thread is running an action that was given to on_done().
-  static bool is_in_callback();
 
   bool has_begun = false;  // Whether its group has been given it. The endpoint's lock guards this.
 
@@ -47,6 +46,7 @@ class Operation::State : public std::enable_shared_from_this<State> {
   std::optional<Pointer> try_to_conclude();
   /// Runs the callbacks of an operation whose turn it is, and passes the turn on.
   static void deliver(Pointer operation);
+  collective::CallbackName name_callback() const;
   /// Returns what a callback threw.
   std::exception_ptr run_callbacks();
   /// As Operation::wait_for().

@@ -14,12 +14,17 @@ std::string describe(const Label& label) {
   return text.empty() ? "no label" : fmt::format("the label \"{}\"", text);
 }
 
+bool have_one_caller(const Signature& own, const Signature& other) {
+  return own.callback == other.callback ||
+         (own.caller == Caller::ordered_callback && other.caller == Caller::ordered_callback);
+}
+
 }  // namespace
 
 bool agree(const Signature& own, const Signature& other) {
   return std::memcmp(&own, &other, offsetof(Signature, sent)) == 0 && own.sent == other.expected &&
          own.expected == other.sent && own.element.goes_with(other.element) && own.label == other.label &&
-         own.is_from_callback == other.is_from_callback;
+         have_one_caller(own, other);
 }
 
 std::string describe(const Signature& call) {
@@ -49,10 +54,14 @@ std::string describe_mismatch(const Signature& own, const Signature& other, cons
   const std::string call = describe(own);
   if (call != describe(other)) return fmt::format("{} called {}, but {} called {}", self, call, peer, describe(other));
   constexpr std::string_view kRule = "The ranks must make each call in the same place, and in the same order";
-  if (own.is_from_callback != other.is_from_callback) {
-    const bool is_own = own.is_from_callback != 0;
+  if (const bool is_own = own.caller != Caller::program; is_own == (other.caller == Caller::program)) {
     return fmt::format("{} called {} in a callback, but {} did not. {}", is_own ? self : peer, call,
                        is_own ? peer : self, kRule);
+  }
+  if (!have_one_caller(own, other)) {
+    return fmt::format(
+        "{} and {} called {} in different callbacks. {}. Use notify for a callback that starts no collective", self,
+        peer, call, kRule);
   }
   if (own.label != other.label) {
     return fmt::format("{} called {} with {}, but {} with {}. {}", self, call, describe(own.label), peer,

@@ -20,6 +20,13 @@ enum class CallKind : uint8_t {
   all_to_all
 };
 
+/// What has started a call.
+enum class Caller : uint8_t {
+  program,
+  ordered_callback,  // The group has kept a place for it, so its calls come in the program's order.
+  callback,
+};
+
 /// Text, with zeros after it.
 using Label = std::array<char, 63>;
 
@@ -35,9 +42,10 @@ struct Signature {
   uint64_t route = 0;     // A hash of the way that this rank has chosen for large data.
   uint64_t sent = 0;      // The bytes that this rank will send to the other,
   uint64_t expected = 0;  // and those that it expects from it.
+  uint64_t callback = 0;  // See CallbackName.
   ElementType element;    // Stated only by calls that do not reduce.
   Label label{};
-  uint8_t is_from_callback = 0;
+  Caller caller = Caller::program;
 };
 static_assert(std::has_unique_object_representations_v<Signature>);
 

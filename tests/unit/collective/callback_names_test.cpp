@@ -1,0 +1,118 @@
+// Collectives that are started by callbacks for which their group keeps no place.
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "collective/local_job.h"
+#include "support/throws_error.h"
+
+namespace taketurns {
+namespace {
+
+/// A callback that starts a sum of one number.
+class Sum {
+ public:
+  std::function<void()> in(Group& group) {
+    return [this, &group] { started_.set_value(group.all_reduce(bytes(data_), DataType::int32)); };
+  }
+  void await_start() const { operation_.wait(); }
+  int32_t result() const {
+    operation_.get().wait();
+    return data_[0];
+  }
+
+ private:
+  Numbers data_{1};
+  std::promise<Operation> started_;
+  std::shared_future<Operation> operation_ = started_.get_future();
+};
+
+class CallbackNames : public testing::Test {
+ protected:
+  CallbackNames() {
+    for (const int rank : {0, 1}) {
+      for (const char* name : {"left", "right"}) {
+        others[rank].push_back(std::make_unique<Group>(
+            job.endpoints[rank], GroupOptions{.rank = rank, .members = job.members, .name = name}));
+      }
+    }
+  }
+
+  Group& group(int rank) { return *job.groups[rank]; }
+
+  /// `release(rank, index)` lets a callback run. Each rank begins with another.
+  void expect_refusal(const std::function<void(int rank, int index)>& release) {
+    for (const int rank : {0, 1}) {
+      release(rank, rank);
+      sums[rank][rank].await_start();
+    }
+    for (const int rank : {0, 1})
+      EXPECT_THAT([&] { sums[rank][rank].result(); }, throws_error(ErrorCode::incompatible, "different callbacks"));
+  }
+
+  void attach_to_receives(int rank) {
+    for (const int tag : {0, 1}) group(rank).receive({}, 1 - rank, tag).on_done(sums[rank][tag].in(group(rank)));
+  }
+
+  Sum sums[2][2];
+  LocalJob job{FlowTransport::udp, 2};
+  std::array<std::vector<std::unique_ptr<Group>>, 2> others;
+};
+
+TEST_F(CallbackNames, TellTwoReceivesApart) {
+  for (const int rank : {0, 1}) attach_to_receives(rank);
+  expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
+}
+
+TEST_F(CallbackNames, TellApartTwoThatACallbackHasAttached) {
+  job.run([&](Group& own, int rank) {
+    Operation barrier = own.barrier();
+    barrier.on_done([this, rank] { attach_to_receives(rank); });
+    return barrier;
+  });
+  expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
+}
+
+TEST_F(CallbackNames, TellTwoOtherGroupsApart) {
+  for (const int rank : {0, 1}) {
+    for (const int index : {0, 1})
+      others[rank][index]->receive({}, 1 - rank).on_done(sums[rank][index].in(group(rank)));
+  }
+  expect_refusal([&](int rank, int index) { others[1 - rank][index]->send({}, rank); });
+}
+
+TEST_F(CallbackNames, AgreeWhetherOrNotTheOperationWasDone) {
+  const Operation receive = group(0).receive({}, 1);
+  receive.on_done(sums[0][0].in(group(0)));
+  const Operation send = group(1).send({}, 0);
+  send.wait();
+  send.on_done(sums[1][0].in(group(1)));
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
+}
+
+TEST_F(CallbackNames, AgreeIfOneRanksChainHasAStepInAnotherGroup) {
+  Group leaders(job.endpoints[0], {.members = {job.members[0]}, .name = "leaders"});
+  group(0).barrier().on_done([&] { leaders.barrier().on_done(sums[0][0].in(group(0))); });
+  group(1).barrier().on_done(sums[1][0].in(group(1)));
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
+}
+
+TEST_F(CallbackNames, AgreeOnceAGroupThatOnlyOneRankHadIsClosed) {
+  std::optional<Operation> kept;
+  {
+    Group earlier(job.endpoints[0], {.members = {job.members[0]}, .name = "earlier"});
+    kept.emplace(earlier.barrier()).on_done([] {});
+  }
+  for (const int rank : {0, 1}) others[rank][0]->barrier().on_done(sums[rank][0].in(group(rank)));
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
+}
+
+TEST_F(CallbackNames, DoNotMatterWhereTheGroupKeepsTheOrder) {
+  group(0).barrier().on_done([] {});
+  group(1).barrier();
+  for (const int rank : {0, 1}) group(rank).barrier().on_done(sums[rank][0].in(group(rank)));
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
+}
+
+}  // namespace
+}  // namespace taketurns
