@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <utility>
 
 namespace taketurns::nccl::classes {
@@ -11,6 +12,7 @@ namespace {
 constexpr size_t kMaxRecordedSlices = 1 << 16;
 // A job that changes less often than this has its heads back within as many iterations.
 constexpr int kMaxRepeatsNeeded = 16;
+constexpr size_t kIterationsOfPauses = 16;
 // An iteration was sliced anew if its sum of squares, or its largest slice, has changed by more than this part.
 constexpr double kSlicingTolerance = 0.03;
 
@@ -45,6 +47,10 @@ bool BurstPolicy::has_repeated() const {
 
 void BurstPolicy::end_iteration() {
   present_.pauses.push_back(sent_before_.size() - 1);
+  const bool is_exact = has_repeated() && present_.slices == last_.slices;
+  if (!is_exact) recent_pauses_.clear();
+  if (recent_pauses_.size() == kIterationsOfPauses) recent_pauses_.pop_front();
+  recent_pauses_.push_back(std::move(present_.pauses));
   if (!has_repeated()) {
     // A job that changes in a cycle would otherwise be mispredicted in each round of it.
     repeats_needed_ = std::clamp(repeats_ + 1, repeats_needed_, kMaxRepeatsNeeded);
@@ -52,11 +58,6 @@ void BurstPolicy::end_iteration() {
     heads_.clear();
   } else {
     repeats_ = std::min(repeats_ + 1, kMaxRepeatsNeeded);
-    const bool is_exact = present_.slices == last_.slices;
-    if (is_exact) {
-      // A pause that contention has ever closed lies between buckets. One where the job waits is always there.
-      std::erase_if(present_.pauses, [&](uint64_t place) { return !std::ranges::binary_search(last_.pauses, place); });
-    }
     // While small messages come and go, the heads stay where they were. The first are taken from the longer iteration,
     // so that they come a little late in a shorter one, and not at the end of the burst before.
     const bool gives_heads = is_exact || (heads_.empty() && present_.slices > last_.slices);
@@ -67,12 +68,25 @@ void BurstPolicy::end_iteration() {
   sent_before_.resize(1);
 }
 
+// A pause that contention mostly closes lies between buckets. One where the job waits is missed only by accident.
+std::vector<uint64_t> BurstPolicy::usual_pauses() const {
+  std::map<uint64_t, size_t> counts;
+  for (const std::vector<uint64_t>& pauses : recent_pauses_) {
+    for (const uint64_t place : pauses) ++counts[place];
+  }
+  std::vector<uint64_t> usual;
+  for (const auto& [place, count] : counts) {
+    if (2 * count >= recent_pauses_.size()) usual.push_back(place);
+  }
+  return usual;
+}
+
 // The bound is on each burst that the job waits for, and an iteration may have several.
 void BurstPolicy::find_heads() {
   period_ = present_.slices;
   heads_.clear();
   uint64_t from = 0;
-  for (const uint64_t end : present_.pauses) {
+  for (const uint64_t end : usual_pauses()) {
     const Bytes allowed = (sent_before_[end] - sent_before_[from] + Bytes(1)) * kHeadPart;
     uint64_t until = std::ranges::upper_bound(sent_before_, sent_before_[from] + allowed) - sent_before_.begin() - 1;
     // If the count of slices varies, a head may fall on any of them.

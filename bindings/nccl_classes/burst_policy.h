@@ -1,6 +1,7 @@
 // Makes jobs take turns, by sending the head of each burst in the low class.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "control/burst_learner.h"
@@ -42,6 +43,7 @@ class BurstPolicy final : public ClassPolicy {
 
   bool has_repeated() const;
   void end_iteration();
+  std::vector<uint64_t> usual_pauses() const;
   void find_heads();
 
   BurstLearner learner_;
@@ -49,6 +51,8 @@ class BurstPolicy final : public ClassPolicy {
   uint64_t start_ = 0;  // The number of the present iteration's first slice.
   Iteration present_;
   Iteration last_;
+  std::deque<std::vector<uint64_t>> recent_pauses_;  // Of the latest iterations that had as many slices as the last.
+
   std::vector<Bytes> sent_before_{Bytes()};  // By place in the present iteration.
   int repeats_ = 0;                          // How many iterations in a row were as large as the one before.
   int repeats_needed_ = 2;

@@ -65,6 +65,16 @@ TEST_F(Heads, BelongToEachBurstThatTheJobWaitsFor) {
   }
 }
 
+TEST_F(Heads, OutlastAPauseThatIsMissedNowAndThen) {
+  for (int i = 0; i < 40; ++i) {
+    const std::vector<int> first = send(Sizes(30, kSlice));
+    const std::vector<int> second = send(usual_, i % 7 == 3 ? 0ms : 10ms);
+    EXPECT_LE(first.size(), 1) << i;
+    if (i < 15) continue;
+    EXPECT_THAT(second, ElementsAre(0, 1, 2, 3)) << i;
+  }
+}
+
 TEST_F(Heads, FindTheirPlaceAgainAfterSmallMessages) {
   Sizes logged = usual_;
   logged.resize(106, 4);
