@@ -51,11 +51,10 @@ struct Connection::Part {
 };
 
 struct Connection::Stream {
-  int tag;
-  Announcement& message;
   std::unique_ptr<ClassPolicy> policy;  // Only a sender has one.
   Schedule schedule;
   ByClass<size_t> in_flight{};
+  Announcement message{};
   Part announcement;
 
   bool is_drained() const { return in_flight[high] + in_flight[low] == 0; }
@@ -82,7 +81,9 @@ Connection::Connection(const NetV11& inner, End end, ByClass<InnerComm> comms, i
       comms_(std::move(comms)),
       announcements_region_(register_in(high, [&](void* comm, void** region) {
         return inner.register_memory(comm, announcements_.get(), sizeof(Announcements), kHostMemory, region);
-      })) {}
+      })) {
+  for (Announcement& room : *announcements_) free_announcements_.push_back(&room);
+}
 
 Connection::~Connection() {
   if (end_ == End::receiver || slices_[high] == 0) return;
@@ -103,12 +104,9 @@ auto Connection::unless_failed(const auto& action) {
 }
 
 Connection::Stream& Connection::stream_of(int tag) {
-  for (const auto& stream : streams_) {
-    if (stream->tag == tag || max_group_ == 1) return *stream;
-  }
-  require(streams_.size() < kMaxTags, "a connection can carry at most 256 tags");
-  return *streams_.emplace_back(std::make_unique<Stream>(
-      Stream{tag, (*announcements_)[streams_.size()], end_ == End::sender ? make_policy() : nullptr}));
+  std::unique_ptr<Stream>& stream = streams_[max_group_ == 1 ? 0 : tag];
+  if (!stream) stream = std::make_unique<Stream>(Stream{end_ == End::sender ? make_policy() : nullptr});
+  return *stream;
 }
 
 // It stays among the free ones until the caller is given it.
@@ -213,14 +211,19 @@ bool Connection::start_announcement(Stream& stream, int tag) {
   if (stream.announcement.state == Part::State::done) {
     const uint64_t block = stream.schedule.known_blocks();
     if (stream.policy) stream.message = {mark_of(block), stream.policy->choose(block)};
-    stream.announcement.clear();
-    stream.announcement.add({&stream.message, sizeof stream.message, tag}, announcements_region_.get());
   }
-  return post(high, stream.announcement, nullptr);
+  if (free_announcements_.empty()) return false;
+  Announcement& room = *free_announcements_.back() = stream.message;
+  stream.announcement.clear();
+  stream.announcement.add({&room, sizeof room, tag}, announcements_region_.get());
+  if (!post(high, stream.announcement, nullptr)) return false;
+  free_announcements_.pop_back();
+  return true;
 }
 
 bool Connection::finish_announcement(Stream& stream) {
   if (!finish(high, stream.announcement)) return false;
+  stream.message = *free_announcements_.emplace_back(static_cast<Announcement*>(stream.announcement.data[0]));
   const bool is_whole = end_ == End::sender || stream.announcement.moved[0] == sizeof stream.message;
   if (!is_whole || stream.message.mark != mark_of(stream.schedule.known_blocks()))
     throw Error(ErrorCode::system, "the inner plugin delivered something else in place of the peer's next classes");

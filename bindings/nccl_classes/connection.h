@@ -8,6 +8,7 @@
 
 #include <deque>
 #include <exception>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -19,8 +20,6 @@ namespace taketurns::nccl::classes {
 
 /// The most buffers in one receive, as in NCCL's own transport.
 inline constexpr int kMaxGroup = 8;
-/// A tag is the rank of a sender, and only those on one host share a connection.
-inline constexpr size_t kMaxTags = 256;
 
 template <class Value>
 using ByBuffer = std::array<Value, kMaxGroup>;
@@ -63,7 +62,8 @@ class Connection {
     uint64_t mark;  // It depends on the block's number.
     BlockClasses classes;
   };
-  using Announcements = std::array<Announcement, kMaxTags>;
+  /// There is room for as many as the inner connection can have under way.
+  using Announcements = std::array<Announcement, kMaxRequests * kMaxGroup>;
   struct Stream;
   struct Part;
 
@@ -91,7 +91,8 @@ class Connection {
   const OwnPages<Announcements> announcements_ = make_in_own_pages<Announcements>();
   const ByClass<InnerComm> comms_;
   const InnerRegion announcements_region_;
-  std::vector<std::unique_ptr<Stream>> streams_;
+  std::vector<Announcement*> free_announcements_;
+  std::map<int, std::unique_ptr<Stream>> streams_;
   std::vector<std::unique_ptr<Request>> requests_;
   std::vector<Request*> free_requests_;
   ByClass<size_t> posted_{};        // Inner sends or receives that have not finished.

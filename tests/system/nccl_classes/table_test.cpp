@@ -81,18 +81,36 @@ TEST(ClassTable, RefusesWhatItCannotNumber) {
   std::array<void*, 9> data{};
   std::array<size_t, 9> sizes{};
   std::array<int, 9> tags{};
-  void *request = nullptr, *region = nullptr;
+  void* request = nullptr;
   const auto receive = [&](int count) {
     Net::check(
         pair.net.irecv(pair.receiver, count, data.data(), sizes.data(), tags.data(), nullptr, nullptr, &request));
   };
   EXPECT_THAT([&] { receive(2); }, is_refused("different tags"));
   EXPECT_THAT([&] { receive(9); }, is_refused("1 to 8 buffers"));
-  Net::check(pair.net.register_memory(pair.sender, &data, 1, kHostMemory, &region));
-  const auto send = [&](int tag) { Net::check(pair.net.isend(pair.sender, &data, 1, tag, region, nullptr, &request)); };
-  for (int tag = 0; tag < 256; ++tag) send(tag);
-  EXPECT_THAT([&] { send(256); }, is_refused("256 tags"));
-  Net::check(pair.net.deregister_memory(pair.sender, region));
+}
+
+// NCCL's bootstrap has a tag for each rank. Each tag here has enough slices to need an announcement.
+TEST(ClassTable, CarriesAnyNumberOfTags) {
+  install({});
+  const Pair pair;
+  int sent = 0, received = 0;
+  void *data = &received, *send_region = nullptr, *receive_region = nullptr;
+  size_t size = sizeof sent;
+  Net::check(pair.net.register_memory(pair.sender, &sent, size, kHostMemory, &send_region));
+  Net::check(pair.net.register_memory(pair.receiver, data, size, kHostMemory, &receive_region));
+  for (int tag = 0; tag < 1000; tag = ++sent / 70) {
+    std::array<void*, 2> requests{};
+    Net::check(pair.net.isend(pair.sender, &sent, size, tag, send_region, nullptr, requests.data()));
+    Net::check(pair.net.irecv(pair.receiver, 1, &data, &size, &tag, &receive_region, nullptr, &requests[1]));
+    for (void* const request : requests) {
+      ASSERT_NE(request, nullptr);
+      for (int done = 0; done == 0;) Net::check(pair.net.test(request, &done, nullptr));
+    }
+    ASSERT_EQ(received, sent);
+  }
+  Net::check(pair.net.deregister_memory(pair.sender, send_region));
+  Net::check(pair.net.deregister_memory(pair.receiver, receive_region));
 }
 
 TEST(ClassTable, RefusesInnerPluginsAndPeersThatDoNotFit) {
