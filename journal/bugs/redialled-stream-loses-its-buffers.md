@@ -16,6 +16,7 @@ failed, were not remembered.
 ## Fix
 
 They are remembered until the first message has been received. After that, a receiver is never opened again.
+A collective also checks that each chunk lies in the buffer that it posted, so any such slip fails the call.
 
 ## Cost
 

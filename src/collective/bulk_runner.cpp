@@ -193,7 +193,7 @@ void BulkRunner::post_buffers(int peer, Link& link) {
     } else if (!may_receive_) {
       return;
     }
-    channels_.post(peer, {step.to.empty() ? progress.buffer.get() : step.to[0].memory, step.size});
+    channels_.post(peer, {destination_of(queue.steps[queue.begun]), step.size});
   }
 }
 
@@ -206,6 +206,8 @@ void BulkRunner::receive_chunks(int peer, Link& link) {
     const BulkStep& step = steps_[queue.steps[queue.done]];
     if (message->payload.bytes.size() != step.size)
       throw Error(ErrorCode::incompatible, "a peer sent a chunk that does not fit the operation");
+    if (message->payload.bytes.data() != destination_of(queue.steps[queue.done]))
+      throw Error(ErrorCode::system, "a chunk did not arrive in the buffer that was posted for it");
     if (step.to.empty()) --link.staged;
     channels_.commit(peer);
     finish(queue.steps[queue.done]);
@@ -229,6 +231,10 @@ void BulkRunner::start_tasks(std::deque<int>& ready, size_t limit) {
     handle = dealer_ != nullptr ? dealer_->start_task(steps_[number].size, run, done)
                                 : environment_.transport.start_task(run, done);
   }
+}
+
+std::byte* BulkRunner::destination_of(int receive) const {
+  return steps_[receive].to.empty() ? progress_[receive].buffer.get() : steps_[receive].to[0].memory;
 }
 
 std::byte* BulkRunner::address_of(const Piece& piece) const {

@@ -88,6 +88,7 @@ class BulkRunner {
   void post_buffers(int peer, Link& link);
   void receive_chunks(int peer, Link& link);
   void start_tasks(std::deque<int>& ready, size_t limit);
+  std::byte* destination_of(int receive) const;
   std::byte* address_of(const Piece& piece) const;
   void work(int number) const;
 
