@@ -22,7 +22,7 @@ CLOCK_virtual = -L virtual-time
 CLOCK_real = -LE virtual-time
 
 .PHONY: build demo everything package wheel test test-asan test-tsan test-fuzz test-packages lint clean
-.PHONY: build-asan build-tsan test-independent test-reproducers
+.PHONY: build-asan build-tsan test-independent test-reproducers test-steady-reproducers installed-wheel
 .PHONY: torch-environments test-torch test-torch-newest test-torch-oldest
 .NOTPARALLEL:
 
@@ -82,18 +82,31 @@ test-torch-newest test-torch-oldest:
 test-independent: everything
 	$(CTEST) --test-dir $(BUILD) -C long -R '^independent[.]'
 
-# Release 0.2, from which the reproducers about upgrades start.
-$(BUILD)-0.2/build/taketurns:
-	mkdir -p $(BUILD)-0.2 && git archive 1d80f44 | tar -x -C $(BUILD)-0.2
-	cd $(BUILD)-0.2 && $(CONFIGURE) -B build -DTAKETURNS_TESTS=OFF -DTAKETURNS_PYTHON=ON
+# The reproducers about upgrades start from these releases.
+COMMIT_OF_0.1 = 20deb52
+COMMIT_OF_0.2 = 1d80f44
+COMMIT_OF_0.3 = 4e64cbff
+COMMIT_OF_0.4 = 9a5212b5
+RELEASES = 0.1 0.2 0.3 0.4
+program_of = $(abspath $(BUILD)-$(1)/build/taketurns)
+$(call program_of,%):
+	mkdir -p $(BUILD)-$* && git archive $(COMMIT_OF_$*) | tar -x -C $(BUILD)-$*
+	cd $(BUILD)-$* && $(CONFIGURE) -B build -DTAKETURNS_TESTS=OFF -DTAKETURNS_PYTHON=ON
 	cmake --build $(@D) -j $(JOBS)
 
-# Every fault that was ever found, on real processes. REPRODUCERS holds arguments for the runner, such as --only=open.
-test-reproducers: everything $(BUILD)-0.2/build/taketurns
+REPRODUCE = TAKETURNS=$(abspath $(BUILD)/taketurns) TORCH_PYTHON=$(abspath $(TORCH_PYTHON)) tests/reproducers/run.py
+
+installed-wheel:
 	@tools/install-packages package
 	tests/system/torch/run --version # This installs the wheel, and runs no test.
-	TAKETURNS=$(abspath $(BUILD)/taketurns) OLD_TAKETURNS=$(abspath $(BUILD)-0.2/build/taketurns) \
-	  TORCH_PYTHON=$(abspath $(TORCH_PYTHON)) tests/reproducers/run.py $(REPRODUCERS)
+
+# Every fault that was ever found, on real processes. REPRODUCERS holds arguments for the runner, such as --only=open.
+test-reproducers: everything installed-wheel $(foreach each,$(RELEASES),$(call program_of,$(each)))
+	$(foreach each,$(RELEASES),RELEASE_$(subst .,_,$(each))=$(call program_of,$(each))) \
+	  OLD_TAKETURNS=$(call program_of,0.2) $(REPRODUCE) $(REPRODUCERS)
+
+test-steady-reproducers: everything installed-wheel
+	$(REPRODUCE) --only steady
 
 lint:
 	@tools/install-packages build test lint
@@ -101,4 +114,4 @@ lint:
 	tools/lint --all
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-packages $(BUILD)-0.2 build-ci
+	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-packages $(RELEASES:%=$(BUILD)-%) build-ci

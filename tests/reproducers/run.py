@@ -21,6 +21,7 @@ HERE = Path(__file__).resolve().parent
 LIMIT_SECONDS = 240
 OUTCOMES = {0: "passes", 1: "FAILS", 2: "NOT SET UP", 3: "NO VERDICT", None: "TIMED OUT"}
 MARKS = {
+    "steady": "steady.txt lists it, so CI runs it",
     "open": "open.toml lists it, so it is expected to fail",
     "quiet": "it measures rates, so it runs after the others",
     "root": "it mounts a loop device, so it is skipped for other users",
@@ -38,8 +39,9 @@ def scripts_named(name):
     return sorted(filter(is_script, scripts)) or sys.exit(f"{name} names no script in {HERE}")
 
 
-def marks_of(script, open_scripts):
+def marks_of(script, open_scripts, steady_scripts):
     has = {
+        "steady": script in steady_scripts,
         "open": script in open_scripts,
         "quiet": script.parent.name == "sharing",
         "root": "needs_root=True" in script.read_text(),
@@ -80,9 +82,10 @@ def main():
     options = parser.parse_args()
     bugs = tomllib.loads((HERE / "open.toml").read_text())
     open_scripts = [script for names in bugs.values() for name in names for script in scripts_named(name)]
+    steady = [script for name in (HERE / "steady.txt").read_text().split() for script in scripts_named(name)]
     scripts = [script for name in options.names for script in scripts_named(name)]
     scripts = scripts or sorted(filter(is_script, set(HERE.glob("*/*")) - set(HERE.glob("lib/*"))))
-    marks = {script: marks_of(script, open_scripts) for script in scripts}
+    marks = {script: marks_of(script, open_scripts, steady) for script in scripts}
     scripts = [one for one in scripts if options.only in {None, *marks[one]} and marks[one].isdisjoint(options.skip)]
 
     cores = sorted(os.sched_getaffinity(0))
