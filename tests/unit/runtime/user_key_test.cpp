@@ -166,6 +166,60 @@ TEST_F(HostKeyTest, AHomeOfAnotherOwnerCountsOnlyIfRootMustHaveMadeIt) {
   });
 }
 
+void take_as_another_user(const fs::path& folder) {
+  ASSERT_TRUE(fs::create_directories(folder));
+  ASSERT_EQ(chown(folder.c_str(), kOtherUser, kOtherUser), 0);
+}
+
+TEST_F(HostKeyTest, StaysWhenAnotherUserReleasesAName) {
+  on_a_bare_host(0, [] {
+    setenv("HOME", "/tmp", 1);
+    take_as_another_user("/tmp/.config");
+    take_as_another_user("/tmp/taketurns-key-0-0");
+    const UserKey first = find_user_key();
+    EXPECT_EQ(first.file, "/tmp/taketurns-key-0-1/key");
+    for (const char* released : {"/tmp/taketurns-key-0-0", "/tmp/.config"}) {
+      fs::remove_all(released);
+      EXPECT_THAT(keys_of_a_race(), testing::ElementsAre(first.key.to_text())) << released;
+    }
+  });
+}
+
+TEST_F(HostKeyTest, RanksAgreeWhileANameComesAndGoes) {
+  for (int round = 0; round < 30; ++round) {
+    on_a_bare_host(0, [] {
+      const std::jthread other([](const std::stop_token& stop) {
+        while (!stop.stop_requested()) {
+          if (symlink("elsewhere", "/tmp/taketurns-key-0-0") == 0) unlink("/tmp/taketurns-key-0-0");
+        }
+      });
+      EXPECT_EQ(keys_of_a_race().size(), 1);
+    });
+  }
+}
+
+TEST_F(HostKeyTest, StaysWhenAnEarlierFolderGetsRoom) {
+  on_a_bare_host(0, [] {
+    ASSERT_EQ(mount("", "/tmp", "tmpfs", MS_RDONLY, ""), 0);
+    const Key first = find_user_key().key;
+    ASSERT_EQ(umount("/tmp"), 0);
+    EXPECT_EQ(find_user_key().key.bytes, first.bytes);
+  });
+}
+
+TEST_F(HostKeyTest, MovesOnceIntoTheHomeThatItStoodInFor) {
+  on_a_bare_host(0, [] {
+    const Key first = find_user_key().key;
+    setenv("HOME", "/dev/shm", 1);
+    EXPECT_NE(find_user_key().key.bytes, first.bytes);
+    setenv("HOME", "/var/tmp/home", 1);
+    ASSERT_TRUE(fs::create_directory("/var/tmp/home"));
+    EXPECT_THAT(keys_of_a_race(), testing::ElementsAre(first.to_text()));
+    ASSERT_TRUE(fs::remove("/var/tmp/home/.config/taketurns/key"));
+    EXPECT_NE(find_user_key().key.bytes, first.bytes);
+  });
+}
+
 TEST_F(HostKeyTest, SaysWhatToSetIfNothingCanBeWritten) {
   on_a_bare_host(MS_RDONLY, [] {
     EXPECT_THAT([] { find_user_key(); }, throws_error(ErrorCode::invalid_argument, "set TAKETURNS_KEY"));
