@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
 #include <charconv>
 #include <utility>
 
@@ -21,6 +22,10 @@ constexpr int64_t kMaxMicroseconds = 4'000'000'000'000'000;
 constexpr int64_t kMaxCount = int64_t{1} << 62;
 constexpr int kMaxInt = 1 << 30;
 constexpr size_t kNumbersInASegment = 6;
+// Anyone may put a file into a shared folder. These bound its time and memory, and are far above what a process writes.
+constexpr size_t kMaxEndpoints = 1024;
+constexpr ptrdiff_t kMaxValues = 2'000'000;
+constexpr ptrdiff_t kMaxListsAndObjects = 400'000;
 
 template <typename Given, typename Type>
 concept Is = std::same_as<std::remove_const_t<Given>, Type>;
@@ -106,31 +111,44 @@ void each_field(Is<Snapshot> auto& snapshot, const auto& field) {
   field("endpoints", snapshot.endpoints);
 }
 
-struct Encoder {
+/// Writes the text directly. A tree of values allocates as it is destroyed, which aborts a process without memory.
+class Encoder {
+ public:
+  std::string file(const Snapshot& snapshot) && {
+    print("{{\"{}\":{}", kVersionKey, kVersion);
+    add_fields(snapshot);
+    return std::move(text_) + "}\n";
+  }
+
+ private:
   template <typename Value>
-  Json operator()(const Value& value) const {
-    if constexpr (std::is_arithmetic_v<Value> || std::same_as<Value, std::string>) {
-      return value;
+  void add(const Value& value) {
+    if constexpr (std::is_integral_v<Value>) {
+      print("{}", value);
     } else {
-      Json object;
-      each_field(value, [&](const char* name, const auto& field) { object[name] = (*this)(field); });
-      return object;
+      text_ += '{';
+      add_fields(value);
+      text_ += '}';
     }
   }
   template <typename Item>
-  Json operator()(const std::vector<Item>& items) const {
-    Json list = Json::array();
-    for (const Item& item : items) list.push_back((*this)(item));
-    return list;
+  void add(const std::vector<Item>& items) {
+    text_ += '[';
+    for (const Item& item : items) {
+      separate();
+      add(item);
+    }
+    text_ += ']';
   }
-  Json operator()(Hex<const uint64_t> id) const { return fmt::format("{:x}", id.value); }
-  Json operator()(Duration time) const { return floor<microseconds>(time).count(); }
-  Json operator()(Time time) const { return (*this)(time.time_since_epoch()); }
-  Json operator()(Bytes size) const { return size.count(); }
-  Json operator()(Rate rate) const { return static_cast<int64_t>(rate.bits_per_second()); }
+  void add(const std::string& text) { text_ += Json(text).dump(-1, ' ', true, Json::error_handler_t::replace); }
+  void add(Hex<const uint64_t> id) { print("\"{:x}\"", id.value); }
+  void add(Duration time) { add(floor<microseconds>(time).count()); }
+  void add(Time time) { add(time.time_since_epoch()); }
+  void add(Bytes size) { add(size.count()); }
+  void add(Rate rate) { add(static_cast<int64_t>(rate.bits_per_second())); }
 
   // One flat list, in which each segment begins with the gap before it and its length.
-  Json operator()(const std::vector<Segment>& segments) const {
+  void add(const std::vector<Segment>& segments) {
     const auto count = [](Duration time) { return floor<microseconds>(time).count(); };
     std::vector<int64_t> numbers;
     int64_t end = 0;
@@ -140,8 +158,25 @@ struct Encoder {
       numbers.insert(numbers.end(), {gap, end - start, count(each.busy), each.delivered.count(), count(each.queue),
                                      count(each.overlapped)});
     }
-    return numbers;
+    add(numbers);
   }
+
+  void add_fields(const auto& object) {
+    each_field(object, [this](const char* name, const auto& field) {
+      separate();
+      print("\"{}\":", name);
+      add(field);
+    });
+  }
+  void separate() {
+    if (text_.back() != '{' && text_.back() != '[') text_ += ',';
+  }
+  template <typename... Values>
+  void print(fmt::format_string<Values...> format, Values&&... values) {
+    text_ += fmt::format(format, std::forward<Values>(values)...);
+  }
+
+  std::string text_;
 };
 
 void require(bool condition, const char* cause) {
@@ -168,6 +203,7 @@ struct Decoder {
   template <typename Item>
   void operator()(const Json& json, std::vector<Item>& items) const {
     require(json.is_array(), "a value is not a list");
+    require(!std::same_as<Item, EndpointActivity> || json.size() <= kMaxEndpoints, "it lists over 1,024 endpoints");
     for (const Json& item : json) (*this)(item, items.emplace_back());
   }
   void operator()(const Json& json, Hex<uint64_t>& id) const {
@@ -210,13 +246,12 @@ struct Decoder {
 
 }  // namespace
 
-std::string to_json(const Snapshot& snapshot) {
-  Json json = Encoder()(snapshot);
-  json[kVersionKey] = kVersion;
-  return json.dump(-1, ' ', true, Json::error_handler_t::replace) + '\n';
-}
+std::string to_json(const Snapshot& snapshot) { return Encoder().file(snapshot); }
 
 Snapshot parse_snapshot(std::string_view text) {
+  const auto count = [text](char sign) { return std::ranges::count(text, sign); };
+  require(count(',') <= kMaxValues, "it holds over 2,000,000 values");
+  require(count('[') + count('{') <= kMaxListsAndObjects, "it holds over 400,000 lists and objects");
   const Json json = Json::parse(text, nullptr, false);
   require(!json.is_discarded(), "it is not JSON, or is cut short");
   require(json.contains(kVersionKey), "it is not a status file");

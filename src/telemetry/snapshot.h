@@ -33,6 +33,7 @@ struct Snapshot {
   /// The sums of the counters of endpoints that are no longer listed.
   EndpointActivity retired;
   std::vector<EndpointActivity> endpoints;
+  uint32_t user = 0;  ///< The owner of the file that it was read from. No file can state that of itself.
 };
 
 /// Adds the counters, and takes the worse of each gauge.

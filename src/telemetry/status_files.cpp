@@ -8,6 +8,7 @@
 #include <random>
 
 #include "os/descriptor.h"
+#include "os/folder_names.h"
 
 namespace taketurns::telemetry {
 namespace {
@@ -65,6 +66,11 @@ bool is_process_name(std::string_view stem) {
          instance.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
+/// The name is random, since another user who could foresee it could take it first.
+std::string draft_path(const fs::path& folder, std::string_view host_prefix) {
+  return folder / fmt::format("{}0-{:08x}.tmp", host_prefix, std::random_device()());
+}
+
 std::string for_file_name(std::string text) {
   for (char& letter : text) {
     const bool is_plain = (letter >= '0' && letter <= '9') || ((letter | 0x20) >= 'a' && (letter | 0x20) <= 'z');
@@ -83,21 +89,21 @@ StatusFiles::StatusFiles(fs::path folder, const ProcessIdentity& process)
 void StatusFiles::write(Snapshot& snapshot) const {
   std::error_code shown_by_the_draft;
   fs::create_directories(folder_, shown_by_the_draft);
-  Draft json(stem_ + ".tmp");
+  Draft json(draft_path(folder_, host_prefix_));
   snapshot.written = unix_time();
   snapshot.folder_clock_lead = json.clock_lead();
   json.replace(stem_ + ".json", to_json(snapshot));
-  Draft(stem_ + ".tmp").replace(stem_ + ".prom", to_textfile(snapshot));
+  Draft(draft_path(folder_, host_prefix_)).replace(stem_ + ".prom", to_textfile(snapshot));
 }
 
 // Ages are measured from this process's own file, so a wrong clock removes nothing.
 void StatusFiles::sweep(bool of_all_hosts) const {
   const fs::file_time_type now = fs::last_write_time(stem_ + ".json");
-  for (const fs::path& path : fs::directory_iterator(folder_)) {
+  for (const std::string& name : names_in_folder(folder_, of_all_hosts ? kFilePrefix : host_prefix_)) {
+    const fs::path path = folder_ / name;
     const fs::path kind = path.extension();
     if (kind != ".json" && kind != ".prom" && kind != ".tmp") continue;
-    const std::string name = path.stem();
-    if (!name.starts_with(of_all_hosts ? kFilePrefix : host_prefix_) || !is_process_name(name)) continue;
+    if (!is_process_name(path.stem().native())) continue;
     std::error_code error;
     if (const auto written = fs::last_write_time(path, error); !error && now - written > kKeptFor)
       ::unlink(path.c_str());
@@ -105,7 +111,7 @@ void StatusFiles::sweep(bool of_all_hosts) const {
 }
 
 Duration folder_clock_lead(const fs::path& folder) {
-  return Draft(folder / fmt::format("{}clock-0-{:08x}.tmp", kFilePrefix, std::random_device()())).clock_lead();
+  return Draft(draft_path(folder, fmt::format("{}clock-", kFilePrefix))).clock_lead();
 }
 
 }  // namespace taketurns::telemetry

@@ -67,6 +67,16 @@ def test_hostile_names_and_foreign_files_spoil_neither_the_report_nor_the_scenar
     succeeds(world.spawn([PROGRAM, "compare", "cluster.toml", "--out", "estimate", "--seeds", "1"]))
 
 
+def test_no_name_that_another_user_takes_stops_a_ranks_files(world):
+    start_job(world, shaped_hosts(world, 2, "400mbit")[1], "job")
+    await_traffic(world, 1)
+    file = next((world.folder / "status").glob("*.json"))
+    file.with_suffix(".tmp").mkdir()
+    for _ in range(2):  # One write may have been under way.
+        before = file.stat().st_mtime_ns
+        becomes(lambda before=before: file.stat().st_mtime_ns != before, True)
+
+
 @pytest.mark.parametrize("options", ["ro", "size=4k"])
 def test_a_read_only_or_full_disk_leaves_the_job_alone(world, options):
     _, sender, receiver = world.routed(2)

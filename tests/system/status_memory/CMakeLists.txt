@@ -1,0 +1,1 @@
+taketurns_test(status_memory taketurns_group taketurns_status)
