@@ -1,6 +1,7 @@
 #include "status/cluster.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <cmath>
 #include <map>
@@ -99,7 +100,6 @@ void append(std::vector<Span>& spans, const std::vector<Segment>& segments, doub
     spans.push_back({origin + seconds(each.start), origin + seconds(each.end), to_seconds(each.busy),
                      count(each.delivered), to_seconds(each.queue), to_seconds(each.overlapped)});
   }
-  if (!std::ranges::is_sorted(spans, {}, &Span::start)) std::ranges::sort(spans, {}, &Span::start);
 }
 
 void read_endpoints(Rank& rank, double correction, Duration now) {
@@ -122,6 +122,8 @@ void read_endpoints(Rank& rank, double correction, Duration now) {
       rank.failed = origin + seconds(endpoint.failed);
     }
   }
+  std::ranges::stable_sort(rank.sending, {}, &Span::start);
+  std::ranges::stable_sort(rank.waiting, {}, &Span::start);
 }
 
 void read_flows(Job& job) {
@@ -241,6 +243,22 @@ void drop_earlier_runs(std::vector<Job>& jobs) {
   });
 }
 
+std::vector<Job> jobs_of_one_user(std::vector<Rank> all, Duration now) {
+  constexpr size_t kMaxName = 256;
+  std::vector<Job> jobs;
+  for (std::vector<Rank>& ranks : sort_into_jobs(std::move(all))) {
+    const std::vector<double> corrections = clock_corrections(ranks, now);
+    for (size_t index = 0; index < ranks.size(); ++index) read_endpoints(ranks[index], corrections[index], now);
+    keep_last_generation(ranks);
+    drop_replaced(ranks);
+    std::ranges::stable_sort(ranks, {}, &Rank::number);
+    std::string name = printable(ranks.front().snapshot->process.job.substr(0, kMaxName));
+    read_flows(jobs.emplace_back(Job{std::move(name), std::move(ranks)}));
+  }
+  drop_earlier_runs(jobs);
+  return jobs;
+}
+
 }  // namespace
 
 std::string printable(std::string_view text) {
@@ -254,26 +272,20 @@ std::string printable(std::string_view text) {
 }
 
 std::vector<Job> find_jobs(std::span<const Snapshot> snapshots, Duration now) {
-  constexpr size_t kMaxName = 256;
-  std::vector<Rank> all;
+  std::map<uint32_t, std::vector<Rank>> by_user;
   for (const Snapshot& snapshot : snapshots) {
-    all.push_back({.snapshot = &snapshot,
-                   .number = telemetry::rank_of(snapshot),
-                   .started = from_now(snapshot, snapshot.started, now),
-                   .written = from_now(snapshot, snapshot.written, now)});
+    by_user[snapshot.user].push_back({.snapshot = &snapshot,
+                                      .number = telemetry::rank_of(snapshot),
+                                      .started = from_now(snapshot, snapshot.started, now),
+                                      .written = from_now(snapshot, snapshot.written, now)});
   }
   std::vector<Job> jobs;
-  for (std::vector<Rank>& ranks : sort_into_jobs(std::move(all))) {
-    const std::vector<double> corrections = clock_corrections(ranks, now);
-    for (size_t index = 0; index < ranks.size(); ++index) read_endpoints(ranks[index], corrections[index], now);
-    keep_last_generation(ranks);
-    drop_replaced(ranks);
-    std::ranges::stable_sort(ranks, {}, &Rank::number);
-    std::string name = printable(ranks.front().snapshot->process.job.substr(0, kMaxName));
-    read_flows(jobs.emplace_back(Job{std::move(name), std::move(ranks)}));
-  }
-  drop_earlier_runs(jobs);
-  std::ranges::stable_sort(jobs, {}, &Job::name);
+  for (auto& [user, ranks] : by_user)
+    std::ranges::move(jobs_of_one_user(std::move(ranks), now), std::back_inserter(jobs));
+  // Of jobs with one name, the first keeps it. So the reader's own come first, and then those that run.
+  std::ranges::stable_sort(jobs, {}, [reader = ::geteuid()](const Job& job) {
+    return std::tuple(std::string_view(job.name), job.user() != reader, !job.is_running());
+  });
   std::map<std::string, int> uses;
   for (Job& job : jobs) {
     while (++uses[job.name] > 1) job.name += fmt::format("#{}", uses[job.name]);

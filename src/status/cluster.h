@@ -59,6 +59,7 @@ struct Rank {
 
 struct Job {
   bool is_running() const { return std::ranges::any_of(ranks, &Rank::is_running); }
+  uint32_t user() const { return ranks.front().snapshot->user; }
   double written() const { return std::ranges::max_element(ranks, {}, &Rank::written)->written; }
 
   std::string name;  ///< It is unique, and safe to print.
@@ -67,7 +68,7 @@ struct Job {
 };
 
 /// `now` is the Unix time by the folder's clock. Earlier runs and replaced processes are left out. The jobs point into
-/// `snapshots`, and are sorted by name.
+/// `snapshots`, and are sorted by name. Different users' files never join or replace each other.
 std::vector<Job> find_jobs(std::span<const Snapshot> snapshots, Duration now);
 
 /// Escapes all that a terminal would not show as itself.

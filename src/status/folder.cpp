@@ -15,15 +15,19 @@ namespace {
 
 constexpr off_t kMaxFileSize = 32 << 20;
 
-std::string read_file(const std::filesystem::path& path) {
-  const Descriptor file(checked(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "it cannot be opened"));
+// A link is not followed, since its maker could pass off another user's file under that user's name.
+telemetry::Snapshot read_file(const std::filesystem::path& path) {
+  const Descriptor file(
+      checked(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC), "it cannot be opened"));
   struct stat status {};
   checked(::fstat(file.get(), &status), "it cannot be read");
   if (!S_ISREG(status.st_mode) || status.st_size > kMaxFileSize)
     throw Error(ErrorCode::invalid_argument, "it is not a regular file of at most 32 MiB");
   std::string text(status.st_size, '\0');
   text.resize(checked(::read(file.get(), text.data(), text.size()), "it cannot be read"));
-  return text;
+  telemetry::Snapshot snapshot = telemetry::parse_snapshot(text);
+  snapshot.user = status.st_uid;
+  return snapshot;
 }
 
 }  // namespace
@@ -41,7 +45,7 @@ Folder read_folder(const std::filesystem::path& path) {
   if (error) throw errno_error("cannot read the folder " + printable(path.string()), ErrorCode::system, error.value());
   for (const std::string& name : names) {
     try {
-      folder.snapshots.push_back(telemetry::parse_snapshot(read_file(path / name)));
+      folder.snapshots.push_back(read_file(path / name));
     } catch (const Error& cause) {
       folder.skipped.push_back(printable(name) + ": " + cause.what());
     }

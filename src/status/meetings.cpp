@@ -20,6 +20,8 @@ constexpr int kMinOverlaps = 3;
 constexpr double kTurnsCost = 0.5;
 // They also send this part of their bytes while ahead of the others. On an overloaded link, the cost alone says little.
 constexpr double kMinLeadingPart = 0.75;
+// Every pair of sending jobs is compared, so one user's flood of files could otherwise hold up everybody's report.
+constexpr int kMaxJobsOfAUser = 256;
 
 struct Tick {
   float busy = 0;  // The part of the tick, on the busiest rank.
@@ -196,12 +198,21 @@ std::vector<std::vector<size_t>> sets_of(Partition& partition, size_t size) {
 
 Sharing find_meetings(const std::vector<Job>& jobs) {
   std::vector<Series> series(jobs.size());
-  std::ranges::transform(jobs, series.begin(), series_of);
+  std::vector<size_t> sending;
+  std::map<uint32_t, int> counts;  // By user.
+  for (size_t job = 0; job < jobs.size(); ++job) {
+    int& count = counts[jobs[job].user()];
+    if (count < kMaxJobsOfAUser) series[job] = series_of(jobs[job]);
+    if (series[job].ticks.empty()) continue;
+    sending.push_back(job);
+    ++count;
+  }
   std::vector<std::vector<const Series*>> rivals(jobs.size());
   std::vector<std::pair<size_t, size_t>> avoiding;
   Partition meeting(jobs.size());
-  for (size_t a = 0; a < jobs.size(); ++a) {
-    for (size_t b = 0; b < a; ++b) {
+  for (const size_t a : sending) {
+    for (const size_t b : sending) {
+      if (b == a) break;
       const Relation relation = relate(series[a], series[b]);
       if (relation == Relation::avoid) avoiding.emplace_back(a, b);
       if (relation != Relation::meet) continue;

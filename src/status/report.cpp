@@ -16,12 +16,13 @@ std::string_view state_of(const Report& report, size_t job) {
   return report.jobs[job].is_running() ? "running" : "ended";
 }
 
-std::string describe_job(const Report& report, size_t index) {
+std::string describe_job(const Report& report, size_t index, bool shows_user) {
   const Job& job = report.jobs[index];
   const Stall& stall = report.stalls[index];
   const Traffic& traffic = report.sharing.traffic[index];
   std::string text = fmt::format("{}: {}, {} process{}", job.name, state_of(report, index), job.ranks.size(),
                                  job.ranks.size() == 1 ? "" : "es");
+  if (shows_user) text += fmt::format(" of user {}", job.user());
   text += job.is_running() ? "\n" : fmt::format(", last seen {} ago\n", time_text(-job.written()));
   for (const Finding& finding : report.findings[index]) text += fmt::format("  {}\n", finding.text);
   if (stall.hang) return text;
@@ -111,7 +112,9 @@ Report analyze(std::span<const Snapshot> snapshots, Duration now) {
 std::string to_text(const Report& report, const TimelineStyle& style) {
   std::string text;
   if (report.jobs.empty()) text = "No job has written here. Start jobs with TAKETURNS_STATUS_DIR set to this folder.\n";
-  for (size_t job = 0; job < report.jobs.size(); ++job) text += describe_job(report, job);
+  const bool has_many_users =
+      std::ranges::adjacent_find(report.jobs, std::not_equal_to(), &Job::user) != report.jobs.end();
+  for (size_t job = 0; job < report.jobs.size(); ++job) text += describe_job(report, job, has_many_users);
   text += describe_meetings(report, style);
   for (size_t index = 0; index < std::min(report.skipped.size(), kMaxSkippedShown); ++index)
     text += fmt::format("Skipped {}.\n", report.skipped[index]);
@@ -141,6 +144,7 @@ std::string to_json(const Report& report) {
     for (const Finding& finding : report.findings[index])
       findings.push_back({{"kind", to_string(finding.kind)}, {"ranks", list(finding.ranks)}, {"text", finding.text}});
     all["jobs"].push_back({{"name", job.name},
+                           {"user", job.user()},
                            {"state", state_of(report, index)},
                            {"processes", job.ranks.size()},
                            {"waiting_for", list(report.stalls[index].awaited)},

@@ -29,14 +29,33 @@ struct Lateness {
   double window = 0;
 };
 
+double busy_between(const Span& span, double from, double to) {
+  const double common = std::min(span.end, to) - std::max(span.start, from);
+  return common > 0 ? span.busy * common / (span.end - span.start) : 0;
+}
+
 double busy_between(const std::vector<Span>& spans, double from, double to) {
   double busy = 0;
   for (const Span& span : spans) {
     if (span.start >= to) break;
-    const double common = std::min(span.end, to) - std::max(span.start, from);
-    if (common > 0) busy += span.busy * common / (span.end - span.start);
+    busy += busy_between(span, from, to);
   }
   return std::min(busy, to - from);
+}
+
+/// The pauses that a rank did not spend waiting for others.
+std::vector<Pause> without_waits(const std::vector<Pause>& pauses, const std::vector<Span>& waiting) {
+  std::vector<double> waited(pauses.size());
+  for (const Span& span : waiting) {
+    auto pause = std::ranges::upper_bound(pauses, span.start, {}, &Pause::end);
+    for (; pause != pauses.end() && pause->start < span.end; ++pause)
+      waited[pause - pauses.begin()] += busy_between(span, pause->start, pause->end);
+  }
+  std::vector<Pause> kept;
+  for (size_t index = 0; index < pauses.size(); ++index) {
+    if (waited[index] <= 0.9 * pauses[index].length()) kept.push_back(pauses[index]);
+  }
+  return kept;
 }
 
 // A collective ends on all its ranks together, so the rank that comes last is the one that spends the least time in it.
@@ -165,10 +184,8 @@ std::vector<Pause> long_pauses(const Rank& rank) {
   std::ranges::sort(lengths);
   lengths.resize(lengths.size() - std::min(kRarePauses, lengths.size() / 4));
   const double least = std::max(kMinPause, weighted_quantile(lengths, 0.75) / 4);
-  std::erase_if(pauses, [&](const Pause& pause) {
-    return pause.length() < least || busy_between(rank.waiting, pause.start, pause.end) > 0.9 * pause.length();
-  });
-  return pauses;
+  std::erase_if(pauses, [least](const Pause& pause) { return pause.length() < least; });
+  return without_waits(pauses, rank.waiting);
 }
 
 std::vector<Finding> find_stragglers(const Job& job) {
