@@ -160,15 +160,19 @@ void run_compare(const CompareOptions& options) {
   ReportOptions report;
   for (const Case& each : cases) report.folders.push_back(options.out / each.name);
   cases.push_back({"today", parse_scenario(everybody.text, options.file, tcp), &Slowdowns::tcp});
+  const std::filesystem::path estimate_file = options.out / "estimate.json";
+  if (exists(symlink_status(estimate_file)) &&
+      !(is_regular_file(estimate_file) && is_estimate_json(read_file(estimate_file))))
+    refuse_to_overwrite(estimate_file);
   std::vector<Descriptor> locks;
   for (const Case& each : cases) {
     locks.push_back(lock_folder(options.out / each.name));
     begin_run_folder(options.out / each.name, each.scenario, "sim");
   }
-  std::filesystem::remove(options.out / "estimate.json");
+  std::filesystem::remove(estimate_file);
   const GainEstimate estimate = play_cases(cases, options);
   run_report(report);
-  write_file(options.out / "estimate.json", estimate_json(estimate));
+  write_file(estimate_file, estimate_json(estimate));
   fmt::print("\n{}", describe(estimate, everybody));
   if (fixed > 0) fmt::print("In every row, {} of the {} jobs kept their own policy.\n", fixed, everybody.jobs.size());
 }

@@ -98,4 +98,15 @@ std::string estimate_json(const GainEstimate& estimate) {
   return json.dump(2) + '\n';
 }
 
+bool is_estimate_json(std::string_view text) try {
+  const auto json = nlohmann::json::parse(text);
+  GainEstimate estimate;
+  json.at("connections").get_to(estimate.connections);
+  for (const nlohmann::json& seed : json.at("seeds"))
+    estimate.seeds.push_back({seed.at("tcp"), seed.at("fair"), seed.at("adopted"), seed.at("central")});
+  return estimate_json(estimate) == text;
+} catch (const nlohmann::json::exception&) {
+  return false;
+}
+
 }  // namespace taketurns

@@ -38,5 +38,7 @@ struct GainEstimate {
 /// Two small tables and a conclusion.
 std::string describe(const GainEstimate& estimate, const Scenario& scenario);
 std::string estimate_json(const GainEstimate& estimate);
+/// Whether estimate_json() can have written just this text.
+bool is_estimate_json(std::string_view text);
 
 }  // namespace taketurns

@@ -84,4 +84,7 @@ inline Run load_run(const std::filesystem::path& folder) { return load_run({&fol
 /// Also refuses a run with some worker's log missing, for which a judge would blame the transport.
 Run load_whole_run(std::span<const std::filesystem::path> folders);
 
+/// Throws the error for a file that has the name of a result, but may be the user's.
+[[noreturn]] void refuse_to_overwrite(const std::filesystem::path& file);
+
 }  // namespace taketurns

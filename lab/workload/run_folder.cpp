@@ -93,12 +93,6 @@ bool is_only_events(const std::string& added) {
   return true;
 }
 
-[[noreturn]] void refuse_to_overwrite(const std::filesystem::path& file) {
-  throw Error(
-      ErrorCode::invalid_argument,
-      fmt::format("{} is not from an earlier run, and would be overwritten. Choose another folder.", file.string()));
-}
-
 /// The run.json of an earlier run in the folder, if there is one.
 std::optional<Json> earlier_run(const std::filesystem::path& folder) {
   if (!std::filesystem::exists(folder / "run.json")) return std::nullopt;
@@ -173,6 +167,12 @@ void add_logs(Run& run, HostPart& part, size_t index) {
 }
 
 }  // namespace
+
+void refuse_to_overwrite(const std::filesystem::path& file) {
+  throw Error(
+      ErrorCode::invalid_argument,
+      fmt::format("{} is not from an earlier run, and would be overwritten. Choose another folder.", file.string()));
+}
 
 std::string shared_text(std::string_view scenario_text) {
   std::string text(trimmed(without_byte_order_mark(scenario_text)));

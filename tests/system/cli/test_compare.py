@@ -55,3 +55,16 @@ def test_jobs_with_a_policy_of_their_own_are_counted_and_some_must_have_none(tmp
 
     file.write_text(file.read_text() + SCENARIO[SCENARIO.index("[[job]]") :].replace('"job"', '"free"'))
     assert "4 of the 8 jobs kept their own policy" in taketurns(*command[1:])
+
+
+@pytest.mark.parametrize("text", ['{"gpus": 512}', '{"connections": 4, "seeds": [], "note": "mine"}', "notes", ""])
+def test_only_an_earlier_estimate_is_replaced(tmp_path, text):
+    file = tmp_path / "jobs.toml"
+    file.write_text(SCENARIO)
+    command = [os.environ["TAKETURNS_PROGRAM"], "compare", file, "--out", tmp_path, "--seeds", "1"]
+    for _ in range(2):
+        taketurns(*command[1:])
+    (tmp_path / "estimate.json").write_text(text)
+    refused = subprocess.run(command, capture_output=True, text=True, timeout=600, check=False)
+    assert refused.returncode != 0 and "estimate.json is not from an earlier run" in refused.stderr
+    assert (tmp_path / "estimate.json").read_text() == text and (tmp_path / "everybody/figures.json").exists()
