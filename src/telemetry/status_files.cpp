@@ -24,14 +24,14 @@ class Draft {
   // It is always made anew, so a link that another user has left under its name is not followed.
   explicit Draft(std::string path) : path_(std::move(path)) {
     const Duration before = unix_time();
-    file_ = Descriptor(::open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
-    if (!file_) {
+    file_ = ::open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
+    if (file_ < 0) {
       const Error error = errno_error("cannot make " + path_);
       ::unlink(path_.c_str());
       throw Error(error);
     }
     struct stat status {};
-    if (::fstat(file_.get(), &status) != 0) return;
+    if (::fstat(file_, &status) != 0) return;
     const Duration stamp = std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec);
     // Stamps lag by up to a tick of the kernel, or by seconds on file systems that keep no fractions.
     const Duration grain = status.st_mtim.tv_nsec == 0 ? 2000ms : 12ms;
@@ -40,22 +40,23 @@ class Draft {
   }
   Draft(const Draft&) = delete;
   ~Draft() {
+    if (file_ >= 0) ::close(file_);
     if (!path_.empty()) ::unlink(path_.c_str());
   }
 
   Duration clock_lead() const { return clock_lead_; }
 
   void replace(const std::string& target, std::string_view text) {
-    while (!text.empty()) text.remove_prefix(checked(::write(file_.get(), text.data(), text.size()), "cannot write"));
+    while (!text.empty()) text.remove_prefix(checked(::write(file_, text.data(), text.size()), "cannot write"));
     // A network file system reports a full disk only when a descriptor is closed.
-    checked(::close(checked(::fcntl(file_.get(), F_DUPFD_CLOEXEC, 0), "cannot write")), "cannot write");
+    checked(::close(std::exchange(file_, -1)), "cannot write");
     checked(::rename(path_.c_str(), target.c_str()), "cannot rename");
     path_.clear();
   }
 
  private:
   std::string path_;
-  Descriptor file_;
+  int file_ = -1;
   Duration clock_lead_{};
 };
 
