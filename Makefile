@@ -91,6 +91,7 @@ RELEASES = 0.1 0.2 0.3 0.4
 program_of = $(abspath $(BUILD)-$(1)/build/taketurns)
 $(call program_of,%):
 	mkdir -p $(BUILD)-$* && git archive $(COMMIT_OF_$*) | tar -x -C $(BUILD)-$*
+	$(BUILD)-$*/tools/install-packages build
 	cd $(BUILD)-$* && $(CONFIGURE) -B build -DTAKETURNS_TESTS=OFF -DTAKETURNS_PYTHON=ON
 	cmake --build $(@D) -j $(JOBS)
 
