@@ -17,6 +17,7 @@ Two libraries allocate where they may not throw. A tree of nlohmann's values doe
 
 The JSON is written as text, and the folder is read with `readdir`. The threads for the network, callbacks, names, lanes, the disk and the
 failure detector were read for the same mistake, and use neither.
+PyTorch's threads for the log and for futures let a failed allocation, or a failed start of a thread, escape. They now carry on.
 
 ## Cost
 

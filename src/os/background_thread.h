@@ -3,24 +3,16 @@
 #include <pthread.h>
 
 #include <csignal>
-#include <exception>
 #include <memory>
 #include <system_error>
 #include <thread>
 #include <utility>
 
+#include "base/prepare_to_throw.h"
 #include "os/short_slice.h"
 #include "taketurns/error.h"
 
 namespace taketurns {
-
-/// In a library that was loaded with dlopen(), a thread's variables are allocated on their first use, and the C library
-/// ends the process if that fails. Throwing needs some of them, so this uses them ahead of time.
-inline void prepare_to_throw() {
-  thread_local bool is_prepared = false;
-  if (std::exchange(is_prepared, true)) return;
-  [[maybe_unused]] const volatile int in_flight = std::uncaught_exceptions();
-}
 
 /// Starts a thread that takes no signals, so that those meant for the application reach the application's threads.
 /// It runs soon after it wakes, even on a busy core. Throws Error(system).

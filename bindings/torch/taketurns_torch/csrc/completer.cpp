@@ -8,7 +8,9 @@
 #include <thread>
 #include <utility>
 
+#include "base/despite_exceptions.h"
 #include "base/per_process.h"
+#include "base/prepare_to_throw.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -83,6 +85,7 @@ class Pool {
 
   void serve() {
     pthread_setname_np(pthread_self(), "taketurns-done");
+    prepare_to_throw();
     std::unique_lock lock(mutex_);
     pthread_sigmask(SIG_SETMASK, &signal_mask_, nullptr);
     while (true) {
@@ -106,7 +109,8 @@ class Pool {
     std::function<void()> action = std::move(actions.front());
     actions.pop_front();
     --idle_threads_;
-    if (soonest() != queues_.end()) alert_a_thread();
+    // If no thread can be started, this one takes the next action too.
+    if (soonest() != queues_.end()) despite_exceptions([this] { alert_a_thread(); });
     lock.unlock();
     action();
     action = nullptr;

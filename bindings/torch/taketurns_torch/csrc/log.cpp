@@ -5,7 +5,9 @@
 
 #include <thread>
 
+#include "base/despite_exceptions.h"
 #include "base/per_process.h"
+#include "base/prepare_to_throw.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -13,14 +15,17 @@ namespace {
 struct LogWriter {
   [[noreturn]] void serve() {
     pthread_setname_np(pthread_self(), "taketurns-log");
+    prepare_to_throw();
     while (true) {
       queue.await_events(kForever);
       for (const LogEvent& event : queue.take()) {
-        if (event.level == LogLevel::warning) {
-          LOG(WARNING) << "taketurns: " << event.message;
-        } else {
-          LOG(INFO) << "taketurns: " << event.message;
-        }
+        despite_exceptions([&] {
+          if (event.level == LogLevel::warning) {
+            LOG(WARNING) << "taketurns: " << event.message;
+          } else {
+            LOG(INFO) << "taketurns: " << event.message;
+          }
+        });
       }
     }
   }
