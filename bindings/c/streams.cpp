@@ -18,6 +18,7 @@ Options common_options(const taketurns_stream_options& given) {
   Options options;
   options.durable = given.durable;
   options.seekable = given.seekable;
+  options.accepts_new_peer = given.accepts_new_peer;
   if (given.timeout != 0) options.timeout = seconds_argument(given.timeout, "timeout");
   if (given.resume_from) options.resume_from = from_c(*given.resume_from);
   return options;
@@ -70,6 +71,7 @@ taketurns_result taketurns_sender_open_sized(size_t options_size, taketurns_endp
     const auto given = options ? read_options(options, options_size) : kDefaultOptions;
     auto chosen = common_options<SenderOptions>(given);
     chosen.urgent = given.urgent;
+    if (given.uncommitted_limit != 0) chosen.uncommitted_limit = bytes_argument(given.uncommitted_limit);
     const auto limit = given.queue_limit != 0 ? std::optional(bytes_argument(given.queue_limit)) : std::nullopt;
     const Peer address = required(peer, "peer");
     Endpoint& owner = required(endpoint, "endpoint")->endpoint;

@@ -144,9 +144,9 @@ class Endpoint {
 
   /// `queue_limit` bounds the bytes that the stream owns and that the receiving application has yet to receive.
   /// Sender::send() blocks while a message would exceed it, though a larger message may go alone. A durable stream also
-  /// keeps what was received until it is committed. The default is kDefaultQueueLimit. It grows to kGrownQueueLimit
-  /// once a receiver has taken nothing for a second, since that receiver may be sending a whole burst of its own first.
-  /// The limit may be given in `options` too.
+  /// keeps what was received until it is committed, up to `uncommitted_limit`. The default is kDefaultQueueLimit. It
+  /// grows to kGrownQueueLimit once a receiver has taken nothing for a second, since that receiver may be sending a
+  /// whole burst of its own first. The limit may be given in `options` too.
   Sender open_sender(const Peer& peer, std::string name, SenderOptions options = {},
                      std::optional<Bytes> queue_limit = {});
   Receiver open_receiver(std::string name, const ReceiverOptions& options = {});

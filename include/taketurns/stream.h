@@ -109,8 +109,7 @@ struct StreamStatus {
 
 /// What a stream knows of its other end.
 struct PeerDetails {
-  /// Whether the stream's other end has been heard since this one opened. A stream that had ended in an earlier run can
-  /// finish without that.
+  /// Whether the stream's other end has been heard since this one opened.
   bool peer_heard = false;
   /// The stream has failed or finished, and is still trying to tell its peer. It gives up at its timeout.
   bool is_telling_peer = false;
@@ -121,6 +120,8 @@ struct PeerDetails {
   uint64_t crc_bytes = 0;
   /// At a durable sender: its state is about the receiver that it dials. Releases before 0.3 saved no such name.
   bool knows_receiver = false;
+  /// The stream has failed with Error(fenced) because a successor cannot be ruled out, though none is known.
+  bool may_have_no_successor = false;
 };
 
 struct StreamOptions {
@@ -144,9 +145,9 @@ struct StreamOptions {
   /// For an ephemeral stream whose peer is monitored otherwise: it sends nothing while all is acknowledged. Once it has
   /// opened, only a sender with data notices a silence, after 1.4 s. Both ends must agree.
   bool sleeps_when_idle = false;
-  /// Once a durable end has attached, a peer whose state does not name it fails it with Error(fenced), until the stream
-  /// is reopened. That peer may have lost its folder, and with it all knowledge of this end's successor, or may be
-  /// another worker. Set this to go on with such a peer, if the application itself checks whose data it holds.
+  /// A durable end that has attached fails with Error(fenced) at a peer whose state does not name it. That peer may be
+  /// another worker, or may have forgotten this end's successor. docs/promises.md lists the exceptions. Set this to go
+  /// on without reopening the stream, if the application can rule out both by itself.
   bool accepts_new_peer = false;
 };
 
@@ -166,6 +167,10 @@ struct SenderOptions : StreamOptions {
   /// message may go alone. Beyond it SendStream::send() throws Error(invalid_argument), and its default there is
   /// Transport::kDefaultQueueLimit. For a Sender, see Endpoint::open_sender().
   std::optional<Bytes> queue_limit;
+  /// A durable stream keeps each message until its commit is acknowledged. It has no room for another while it owns
+  /// more than this in messages that were received and not committed. The default is 16 times `queue_limit`, but at
+  /// least 256 MiB and at most 4 GiB.
+  std::optional<Bytes> uncommitted_limit;
 };
 
 struct ReceiverOptions : StreamOptions {
@@ -198,6 +203,9 @@ class Stream {
   /// For an application that reads or saves the stream's data itself: says for how long its disk has not answered,
   /// which is zero once it has. Both ends then stall and fail as they would for the state folder.
   virtual void report_disk_wait(Duration /*time*/) {}
+  /// For an application that knows by other means that the peer is on its way: the silence so far does not count toward
+  /// the timeout.
+  virtual void restart_timeout() {}
   /// Call this around each wait in which a thread blocks on the stream. If applications then wait for each other, the
   /// stream shows as stalled.
   virtual void set_blocked(bool /*blocked*/) {}
@@ -216,6 +224,8 @@ class SendStream : public Stream {
   virtual Cursor queued() const = 0;
   /// How many messages the receiving application is known to have been handed, whether or not it has committed them.
   virtual uint64_t handed_over() const { return acknowledged().messages; }
+  /// How many messages the stream has let go of.
+  virtual uint64_t released() const { return handed_over(); }
   /// How much of the queued payload has yet to reach the receiving host.
   virtual Bytes unreceived() const { return {}; }
 
@@ -250,9 +260,10 @@ class ReceiveStream : public Stream {
   virtual void withdraw() = 0;
   /// How much has come of the messages that have not been received, whole or not.
   virtual Bytes arrived() const { return {}; }
-  /// Whether the next message is here whole.
+  /// Whether the next message is here whole, and may be handed over. A durable stream withholds it while its sender has
+  /// not answered for 3 s, since another receiver may have taken over. So this can turn false again.
   virtual bool has_message() const = 0;
-  /// The next message, if it is here whole.
+  /// The next message, if has_message().
   virtual std::optional<Message> receive() = 0;
   /// Declares everything up to `end`, the end of a received message, delivered. The commit is saved and then reported
   /// to the sender, and is complete once acknowledged() reaches it.

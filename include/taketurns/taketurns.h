@@ -171,6 +171,9 @@ typedef struct taketurns_stream_options {
   bool posted_only;  ///< A window of zero: the sender waits for buffers, so that nothing is ever copied into them.
   uint64_t window;
   uint64_t max_message;
+
+  bool accepts_new_peer;
+  uint64_t uncommitted_limit;  ///< For senders.
 } taketurns_stream_options;
 
 typedef struct taketurns_sender taketurns_sender;

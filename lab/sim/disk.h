@@ -30,8 +30,10 @@ class SimulatedDisk : public Disk, private Timer {
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
   uint64_t lock() const override { return lock_; }
   Uptime uptime() const override;
+  Duration time_suspended() const override { return time_suspended_; }
   /// The host's clocks jump. Only a reboot can set them back.
   void skip_time(Duration step);
+  void note_suspension(Duration time) { time_suspended_ += time; }
   /// The files move to a folder that is made anew, and so has another lock.
   void renew_folder() { ++lock_; }
 
@@ -82,6 +84,7 @@ class SimulatedDisk : public Disk, private Timer {
   std::string hung_file_;
   Duration time_each_{};
   Duration uptime_offset_{};
+  Duration time_suspended_{};
   uint64_t boot_;
   uint64_t lock_ = boot_;
   Files cached_;

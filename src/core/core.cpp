@@ -61,6 +61,7 @@ class EndpointCore final : public Core {
   Time now() const override { return context_.clock.now(); }
   Time awake() const override { return context_.clock.awake(); }
   void set_time(Time now) override { context_.clock.advance(now); }
+  void set_time_unserved(Time now) override { context_.clock.advance_unserved(now); }
 
   void call_at(Time time, std::function<void()> action) override {
     const auto call = calls_.emplace(calls_.end());

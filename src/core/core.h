@@ -96,6 +96,8 @@ class Core : public Transport {
 
   /// Advances the clock. Call it before using the Transport or a stream outside a callback.
   virtual void set_time(Time now) = 0;
+  /// The same, if poll() may not follow soon.
+  virtual void set_time_unserved(Time now) = 0;
 };
 
 /// These throw Error(invalid_argument) for impossible settings.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "durable/digest.h"
 #include "os/background_thread.h"
@@ -108,9 +109,16 @@ class FolderDisk::Queue {
   }
 };
 
-FolderDisk::FolderDisk(std::filesystem::path folder, std::function<void()> wake)
-    : queue_(std::make_shared<Queue>(std::move(folder), std::move(wake))),
+FolderDisk::FolderDisk(std::filesystem::path folder, std::function<void()> wake, TransportClock clock)
+    : clock_(clock),
+      queue_(std::make_shared<Queue>(std::move(folder), std::move(wake))),
       lock_(name_of_lock(boot_, queue_->folder.value())) {}
+
+// Times of different paces cannot be compared, so each pace counts as another boot.
+Uptime FolderDisk::uptime() const {
+  const uint64_t pace = std::bit_cast<uint64_t>(clock_.slow_motion()) ^ std::bit_cast<uint64_t>(1.0);
+  return {boot_ ^ (pace << 1), paced(time_since_boot())};
+}
 
 void FolderDisk::close() {
   Queue& queue = *queue_;

@@ -11,6 +11,7 @@
 
 #include "disk/state_folder.h"
 #include "os/boot.h"
+#include "os/transport_clock.h"
 #include "platform/platform.h"
 
 namespace taketurns {
@@ -18,14 +19,15 @@ namespace taketurns {
 class FolderDisk final : public Disk {
  public:
   /// Creates the folder if need be, and locks it. Throws Error(storage). `wake` is called from any thread when
-  /// report_finished() has something to do.
-  FolderDisk(std::filesystem::path folder, std::function<void()> wake);
+  /// report_finished() has something to do. Its times pass at the pace of `clock`.
+  FolderDisk(std::filesystem::path folder, std::function<void()> wake, TransportClock clock = TransportClock(1));
   ~FolderDisk() override { close(); }
 
   std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
   uint64_t lock() const override { return lock_; }
-  Uptime uptime() const override { return {boot_, time_since_boot()}; }
+  Uptime uptime() const override;
+  Duration time_suspended() const override { return paced(time_suspended_since_boot()); }
   /// Calls the reports of the writes that have ended.
   void report_finished();
 
@@ -42,12 +44,15 @@ class FolderDisk final : public Disk {
   struct Job;
   class Queue;
 
+  Duration paced(Duration real) const { return clock_.from_real(Time(real)).time_since_epoch(); }
+
   /// These three need the queue's lock.
   void submit(const std::shared_ptr<Job>& job);
   std::shared_ptr<Job> start_read(const std::string& file);
   std::shared_ptr<Job> finish_read(std::unique_lock<std::mutex>& lock, const std::string& file, Duration timeout,
                                    const Meanwhile& meanwhile = nullptr);
 
+  const TransportClock clock_;
   const uint64_t boot_ = read_boot();
   const std::shared_ptr<Queue> queue_;  // The threads share it, and may outlive this object.
   const uint64_t lock_;

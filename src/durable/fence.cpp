@@ -6,22 +6,34 @@
 namespace taketurns {
 namespace {
 
-// A live holder usually finds a restarted peer within this time.
-constexpr Duration kHolderReturnsWithin = std::chrono::milliseconds(300);
+// A live holder finds a restarted peer within this time: a heartbeat, 0.1 s without a reply, and a handshake.
+constexpr Duration kHolderReturnsWithin = std::chrono::milliseconds(310);
 // A peer that is kept waiting sends fresh credentials within this time.
 constexpr Duration kPeerRepeatsWithin = std::chrono::milliseconds(500);
 constexpr Duration kPatienceWithoutTimeout = std::chrono::seconds(10);
+// A better date for the holder is worth a save if it gains this much.
+constexpr Duration kMinRedating = std::chrono::milliseconds(20);
+
+bool descends_from(const Credentials& end, uint64_t incarnation) {
+  const uint64_t issuer = incarnation & Cursor::kMaxIssuer;
+  return issuer != 0 && (end.predecessor == issuer || end.earlier_predecessor == issuer);
+}
+
+bool is_forgotten(const Credentials& end, const Credentials& peer) {
+  return end.tenure == Tenure::closed && end.peer_incarnation != peer.incarnation && peer.holder != end.incarnation;
+}
 
 }  // namespace
 
-Fence::Fence(const Credentials& own, const SavedHolder& holder, const Clock& clock, const Disk* disk, Duration timeout)
+Fence::Fence(const Credentials& own, const SavedHolder& holder, const Clock& clock, const Disk* disk, Duration timeout,
+             bool accepts_new_peer)
     : clock_(clock),
       disk_(disk),
       timeout_(timeout),
-      opened_(clock.now()),
+      accepts_new_peer_(accepts_new_peer),
+      lease_(clock, disk),
       opened_awake_(clock.awake()),
       own_(own),
-      freezes_(clock),
       holder_(holder),
       is_holder_recalled_(holder.lock != 0) {
   if (disk == nullptr) return;
@@ -41,9 +53,14 @@ Fence::Fence(const Credentials& own, const SavedHolder& holder, const Clock& clo
 
 Credentials Fence::present() const {
   Credentials credentials = own_;
-  credentials.age = age();
-  freezes_.describe(credentials);
-  if (is_retired_) credentials.since_freeze = {};
+  credentials.holder = holder_.incarnation;
+  lease_.describe(credentials);
+  if (is_retired_) {
+    credentials.since_freeze = {};
+  } else if (lease_.was_granted() && !accepts_new_peer_) {
+    const bool is_leased = lease_.holds() && credentials.longest_freeze < kMaxFreezeWithoutLease;
+    credentials.tenure = is_leased ? Tenure::leased : Tenure::closed;
+  }
   return credentials;
 }
 
@@ -53,11 +70,9 @@ SavedHolder Fence::holder() const {
   return holder;
 }
 
-Fence::Verdict Fence::admit(const Credentials& peer, std::optional<Time> made_after, uint64_t floor,
-                            Duration unserved) {
+Fence::Verdict Fence::admit(const Credentials& peer, std::optional<Time> made_after, uint64_t floor) {
   Verdict verdict = judge_own_lease(peer);
-  if (verdict == Verdict::admitted)
-    verdict = peer.longest_freeze > Duration{} ? judge_frozen_peer(peer, made_after) : judge_awake_peer(peer, unserved);
+  if (verdict == Verdict::admitted) verdict = judge_peer(peer, made_after);
   if (verdict == Verdict::admitted) verdict = exchange_epochs(peer, floor);
   if (verdict == Verdict::admitted) make_holder(peer);
   return verdict;
@@ -71,7 +86,7 @@ bool Fence::awaits_forgotten_successor(const Credentials& peer, Duration unserve
                                 ? std::min(unwatched, own_.downtime) >= kLease
                                 : peer.longest_freeze > Duration{} || unwatched >= kMaxFreezeWithoutLease;
   if (!may_have_one) return false;
-  if (const Time opened = clock_.now() - peer.age; youngest_.incarnation == 0 || opened > youngest_.time)
+  if (const Time opened = now() - peer.age; youngest_.incarnation == 0 || opened > youngest_.time)
     youngest_ = {peer.incarnation, opened};
   const int turn = peer.incarnation == youngest_.incarnation ? 1 : 2;
   return clock_.awake() - opened_awake_ < turn * std::min(kHolderReturnsWithin, timeout_ / 4);
@@ -94,46 +109,59 @@ Fence::Verdict Fence::judge_own_lease(const Credentials& peer) {
   return clock_.awake() - *lapsed_since_ < kPeerRepeatsWithin ? Verdict::not_now : Verdict::lapsed;
 }
 
-// A peer that has been frozen replaces the holder only if it is certainly the later of the two.
-Fence::Verdict Fence::judge_frozen_peer(const Credentials& peer, std::optional<Time> made_after) {
+Fence::Verdict Fence::judge_peer(const Credentials& peer, std::optional<Time> made_after) {
   if (is_superseded(peer)) return Verdict::peer_is_superseded;
-  if (has_lapsed(peer, present())) return judge_lapsed_peer(peer, made_after);
+  const Credentials own = present();
+  if (has_lapsed(peer, own)) return refuse(peer, made_after, Verdict::peer_has_lapsed);
+  if (is_forgotten(peer, own)) return refuse(peer, made_after, Verdict::peer_is_forgotten);
+  if (former_holder_opened_ && peer.incarnation != own_.peer_incarnation) {
+    const Verdict order = judge_order(peer, made_after, *former_holder_opened_);
+    if (order != Verdict::admitted) return order;
+  }
   if (disk_ == nullptr || own_.peer_lock == 0 || peer.incarnation == holder_.incarnation) return Verdict::admitted;
   if (may_be_older_than_holder(peer)) {
-    const auto is_later = [&](Time made) { return made - with_drift(peer.age) >= holder_opened_by_; };
-    if (!is_later(clock_.now())) return Verdict::peer_has_lapsed;
-    if (!made_after || !is_later(*made_after)) {  // It may seem so only because its packet was delayed.
-      if (doubted_.incarnation != peer.incarnation) doubted_ = {peer.incarnation, clock_.awake()};
-      return !made_after || clock_.awake() - doubted_.time < patience() ? Verdict::not_now : Verdict::peer_has_lapsed;
-    }
+    // A holder that may be running gets the time to return for which its successor would wait anyway.
+    if (needs_no_date(peer)) return lets_holder_return(peer, std::min(kSuccessorsWait, timeout_ / 2));
+    if (const Verdict order = judge_order(peer, made_after, holder_opened_by_); order != Verdict::admitted)
+      return order;
   }
-  // This end may have forgotten a later holder, which is given time to come first.
-  const bool must_wait = is_holder_recalled_ && peer.age > age() &&
-                         clock_.awake() - opened_awake_ < std::min(kHolderReturnsWithin, timeout_ / 4);
-  return must_wait ? Verdict::not_now : Verdict::admitted;
+  // This end may have forgotten a sleeper's successor, which is given time to come first.
+  if (!is_holder_recalled_ || peer.longest_freeze == Duration{}) return Verdict::admitted;
+  return lets_holder_return(peer, std::min(kHolderReturnsWithin, timeout_ / 4));
 }
 
-// This end may have forgotten the peer, and served its predecessor meanwhile.
-Fence::Verdict Fence::judge_lapsed_peer(const Credentials& peer, std::optional<Time> made_after) const {
-  const auto is_successor = [&](Time made) {
-    return own_.peer_incarnation != 0 && peer.incarnation != own_.peer_incarnation && peer.epoch >= own_.peer_epoch &&
-           made - with_drift(peer.age) >= holder_opened_by_;
-  };
-  if (!is_successor(made_after.value_or(clock_.now()))) return Verdict::peer_has_lapsed;
-  return made_after ? Verdict::successor_has_lapsed : Verdict::not_now;
+// After a reboot nothing dates the holder. That is no loss if it was never served, and the peer follows the last that
+// was.
+bool Fence::needs_no_date(const Credentials& peer) const {
+  if (peer.longest_freeze > Duration{} || disk_->uptime().since(holder_.admitted)) return false;
+  return accepts_new_peer_ || holder_.last_served == SavedHolder::kNobody || descends_from(peer, holder_.last_served);
 }
 
-// One that is older than the holder is a standby, and takes over once the holder has long been silent.
-Fence::Verdict Fence::judge_awake_peer(const Credentials& peer, Duration unserved) {
-  if (is_superseded(peer)) {
-    if (unserved < patience()) return Verdict::not_now;
-    holder_opened_.reset();
-    return Verdict::admitted;
-  }
-  // If this end cannot date its holder, that has the time to return for which a successor would wait anyway.
-  const bool must_wait = is_holder_recalled_ && !holder_opened_ && may_be_older_than_holder(peer) && peer.age > age() &&
-                         clock_.awake() - opened_awake_ < std::min(kSuccessorsWait, timeout_ / 2);
-  return must_wait ? Verdict::not_now : Verdict::admitted;
+Fence::Verdict Fence::lets_holder_return(const Credentials& peer, Duration time) const {
+  return peer.age > age() && clock_.awake() - opened_awake_ < time ? Verdict::not_now : Verdict::admitted;
+}
+
+// A peer replaces a holder only if it is certainly the later of the two.
+Fence::Verdict Fence::judge_order(const Credentials& peer, std::optional<Time> made_after, Time holder_opened) {
+  const auto is_later = [&](Time made) { return made - with_drift(peer.age) >= holder_opened; };
+  if (made_after && is_later(*made_after)) return Verdict::admitted;
+  if (!is_later(now())) return Verdict::peer_may_be_older;
+  // It may seem later only because its packet was delayed, so a quicker round trip must show it.
+  if (doubted_.incarnation != peer.incarnation) doubted_ = {peer.incarnation, clock_.awake()};
+  return !made_after || clock_.awake() - doubted_.time < patience() ? Verdict::not_now : Verdict::peer_may_be_older;
+}
+
+// This end may have forgotten the peer. Its predecessor may then be served already, or may yet come.
+Fence::Verdict Fence::refuse(const Credentials& peer, std::optional<Time> made_after, Verdict refusal) {
+  if (peer.epoch == 0 || peer.incarnation == holder_.incarnation) return refusal;
+  if (!made_after) return Verdict::not_now;
+  note_former_holder(*made_after, peer.age);
+  const bool is_successor = own_.peer_incarnation != 0 && *made_after - with_drift(peer.age) >= holder_opened_by_;
+  return is_successor ? Verdict::successor_has_lapsed : refusal;
+}
+
+void Fence::note_former_holder(Time sent, Duration age) {
+  former_holder_opened_ = std::max(former_holder_opened_.value_or(Time::min()), sent - with_drift(age));
 }
 
 Fence::Verdict Fence::exchange_epochs(const Credentials& peer, uint64_t floor) {
@@ -152,6 +180,7 @@ Fence::Verdict Fence::exchange_epochs(const Credentials& peer, uint64_t floor) {
   } else {
     if (foreign) own_.epoch = 0;  // This end is a newcomer to that peer, too.
     if (observe_epoch(peer.peer_epoch)) return Verdict::superseded;
+    if (is_forgotten(present(), peer)) return Verdict::forgotten;
   }
   own_.peer_epoch = newcomer ? std::max(peer.highest_epoch, floor) + 1 : std::max(own_.peer_epoch, peer.epoch);
   return Verdict::admitted;
@@ -159,9 +188,11 @@ Fence::Verdict Fence::exchange_epochs(const Credentials& peer, uint64_t floor) {
 
 void Fence::make_holder(const Credentials& peer) {
   if (std::exchange(own_.peer_incarnation, peer.incarnation) == peer.incarnation) return;
-  freezes_.on_new_peer();
   own_.peer_identity = peer.identity;
   if (disk_ == nullptr) return;
+  lease_.on_new_peer(peer.age);
+  if (disregarded_lock_ != 0 && disregarded_lock_ != peer.lock)
+    lease_expires_ = std::max(lease_expires_, opened_awake_ + kSuccessorsWait);
   const bool is_presumed = std::exchange(is_holder_presumed_, false);
   const bool tells_of_holder = peer.has_moved && holder_.lock == 0;
   if (((is_presumed || tells_of_holder) && peer.epoch == 0) || (own_.peer_lock != 0 && own_.peer_lock != peer.lock)) {
@@ -172,17 +203,35 @@ void Fence::make_holder(const Credentials& peer) {
     lease_expires_ = clock_.awake() - passed + kSuccessorsWait;
   }
   if (peer.lock != holder_.lock) own_.downtime = kForever;
+  if (holder_.last_served == 0)
+    holder_.last_served = holder_.incarnation != 0 ? holder_.incarnation : SavedHolder::kNobody;
   holder_.incarnation = peer.incarnation;
-  holder_opened_by_ = clock_.now() - less_drift(peer.age);
-  holder_.admitted = disk_->uptime();
-  holder_.min_age = peer.age;
   holder_.lock = own_.peer_lock = peer.lock;
+  note_min_age(peer.age);
+}
+
+void Fence::note_min_age(Duration age) {
+  holder_opened_by_ = now() - less_drift(age);
+  holder_.admitted = disk_->uptime();
+  holder_.min_age = age;
+}
+
+void Fence::renew_lease(Duration stamp) {
+  holder_.last_served = 0;
+  lease_.renew(stamp);
+}
+
+// The holder's first packet may have been delayed, and no successor from within that delay could then prove its age.
+void Fence::on_heartbeat(const Stamps& peer) {
+  if (disk_ == nullptr) return;
+  lease_.on_heartbeat(peer);
+  if (now() - less_drift(peer.own) < holder_opened_by_ - kMinRedating) note_min_age(peer.own);
 }
 
 // Whoever has the holder's lock, or found a state that the holder saved, was opened after it.
 bool Fence::may_be_older_than_holder(const Credentials& peer) const {
   const uint64_t holder = disk_ != nullptr ? holder_.incarnation : own_.peer_incarnation;
-  return holder != 0 && peer.incarnation != holder && peer.predecessor != (holder & Cursor::kMaxIssuer) &&
+  return holder != 0 && peer.incarnation != holder && !descends_from(peer, holder) &&
          (peer.lock == 0 || peer.lock != own_.peer_lock);
 }
 
@@ -190,7 +239,7 @@ bool Fence::may_be_older_than_holder(const Credentials& peer) const {
 // least delayed one counts.
 bool Fence::is_superseded(const Credentials& peer) {
   if (!may_be_older_than_holder(peer) || !holder_opened_) return false;
-  const Time opened = clock_.now() - less_drift(peer.age);
+  const Time opened = now() - less_drift(peer.age);
   if (peer.incarnation == elder_.incarnation && elder_.time <= opened) return elder_.time < *holder_opened_;
   if (opened >= *holder_opened_) return false;
   elder_ = {peer.incarnation, opened};
@@ -212,7 +261,7 @@ void Fence::note_holders_age(Time sent, Duration age) {
 bool Fence::confirm_holder(Duration interval) {
   const bool can_vouch = is_holder_recalled_ ? can_vouch_for_recalled_holder()
                                              : dated_.incarnation != 0 && dated_.incarnation == holder_.incarnation;
-  if (!can_vouch || !holder_opened_ || clock_.now() - std::max(dated_.time, opened_) < interval) return false;
+  if (!can_vouch || !holder_opened_ || now() - std::max(dated_.time, opened_) < interval) return false;
   date_holder();
   return true;
 }
@@ -223,17 +272,17 @@ void Fence::date_holder() {
   const Duration unwatched = is_holder_recalled_ ? own_.downtime : Duration{};
   holder_.watched = is_holder_recalled_ ? own_.earlier_watch + age() : Duration{};
   holder_.first_downtime = is_holder_recalled_ ? first_downtime_ : Duration{};
-  dated_ = {holder_.incarnation, clock_.now()};
+  dated_ = {holder_.incarnation, now()};
   holder_.confirmed = disk_->uptime();
   holder_.confirmed.time -= unwatched;
-  holder_.max_age = std::clamp(clock_.now() - unwatched - holder_opened_.value_or(Time()), Duration{}, kForever);
+  holder_.max_age = std::clamp(now() - unwatched - holder_opened_.value_or(Time()), Duration{}, kForever);
 }
 
-void Fence::disregard_holder() {
+void Fence::disregard_holder(bool may_have_messages) {
   holder_opened_.reset();
   is_holder_recalled_ = false;
   own_.peer_lock = 0;
-  lease_expires_ = Time::min();
+  may_have_messages ? void(disregarded_lock_ = holder_.lock) : void(lease_expires_ = Time::min());
 }
 
 void Fence::adopt_epoch(uint64_t epoch) {

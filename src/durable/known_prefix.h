@@ -16,6 +16,7 @@ class KnownPrefix {
 
   const Cursor& end() const { return end_; }
   bool is_contradicted() const { return is_contradicted_; }
+  bool holds_back() const { return holds_back_; }
   /// Whether nothing is known from this byte on, not even the stream's end.
   bool ends_by(uint64_t bytes) const { return bytes >= end_.bytes && !end_.ended; }
   /// Whether a message that starts at this byte must be digested as soon as it is queued.

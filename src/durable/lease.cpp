@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace taketurns {
+namespace {
+
+// Two readings of the time suspended differ by far less than this, unless the host was.
+constexpr Duration kMinSuspension = std::chrono::milliseconds(250);
+
+}  // namespace
 
 bool has_lapsed(const Credentials& end, const Credentials& peer) {
   const bool is_ephemeral = end.lock == 0;
@@ -18,29 +24,55 @@ bool has_lapsed(const Credentials& end, const Credentials& peer) {
   return is_known || end.epoch != 0 ? unwatched >= kLease : unwatched > Duration{};
 }
 
-void Freezes::note() {
+Lease::Lease(const Clock& clock, const Disk* disk)
+    : clock_(clock),
+      disk_(disk),
+      frozen_(clock.freezes().at_most),
+      suspended_(disk != nullptr ? disk->time_suspended() : Duration{}) {}
+
+void Lease::note_freezes() {
+  if (disk_ == nullptr) return;
+  const Time last_noted = std::exchange(noted_at_, now());
   const Clock::Freezes& freezes = clock_.freezes();
-  const Duration total = freezes.at_most - std::exchange(noted_, freezes.at_most);
-  if (total == Duration{}) return;
+  const Duration total = freezes.at_most - std::exchange(frozen_, freezes.at_most);
   const Duration length = total - freezes.last < kMaxFreezeWithoutLease ? freezes.last : total;
-  ++counts_.own;
-  longest_ = std::max(longest_, length);
-  if (!first_began_ && length >= kMaxFreezeWithoutLease) first_began_ = freezes.last_ended - length;
+  if (const Duration suspension = disk_->time_suspended() - suspended_; suspension >= kMinSuspension) {
+    suspended_ += suspension;
+    add_freeze(suspension + total, last_noted);
+  } else if (total > Duration{}) {
+    add_freeze(length, noted_at_ - (clock_.now() - freezes.last_ended) - length);
+  }
 }
 
-void Freezes::describe(Credentials& own) const {
-  Freezes present = *this;
-  present.note();
-  own.longest_freeze = present.longest_;
-  own.since_freeze = clock_.now() - present.first_began_.value_or(clock_.now());
+void Lease::add_freeze(Duration length, Time began) {
+  woke_at_ = std::chrono::floor<std::chrono::microseconds>(noted_at_ - opened_);  // A stamp is no more exact.
+  length = std::min(length, woke_at_);
+  longest_freeze_ = std::max(longest_freeze_, length);
+  if (!first_freeze_began_ && length >= kMaxFreezeWithoutLease) first_freeze_began_ = std::max(began, opened_);
 }
 
-void Freezes::on_heartbeat(const WakeCounts& peer) {
-  note();
-  counts_.echoed = peer.own;
-  if (peer.echoed != counts_.own) return;
-  longest_ = {};
-  first_began_.reset();
+void Lease::describe(Credentials& own) const {
+  Lease present = *this;
+  present.note_freezes();
+  const Time time = now();
+  own.age = time - opened_;
+  own.longest_freeze = present.longest_freeze_;
+  own.since_freeze = time - present.first_freeze_began_.value_or(time);
+}
+
+Stamps Lease::take_stamps() { return disk_ != nullptr ? Stamps{age(), echoed_ = peers_stamp_} : Stamps{}; }
+
+// A heartbeat that echoes an earlier stamp may have waited out the freeze in a socket.
+void Lease::on_heartbeat(const Stamps& peer) {
+  note_freezes();
+  peers_stamp_ = std::max(peers_stamp_, peer.own);
+  if (peer.echoed < woke_at_) return;
+  longest_freeze_ = {};
+  first_freeze_began_.reset();
+}
+
+void Lease::renew(Duration stamp) {
+  if (disk_ != nullptr && stamp <= age()) renewed_at_ = std::max(renewed_at_.value_or(stamp), stamp);
 }
 
 }  // namespace taketurns

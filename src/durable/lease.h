@@ -1,17 +1,18 @@
-// A peer that restarts may have forgotten a successor, so an end that was frozen must be able to rule one out by
-// itself. journal/fencing.md has the argument.
+// A peer that restarts may have forgotten a successor, so an end must be able to rule one out by itself.
+// journal/fencing.md has the argument.
 #pragma once
 
+#include "platform/platform.h"
 #include "platform/timer.h"
 #include "wire/frames.h"
 
 namespace taketurns {
 
-/// An end that holds a stream may be frozen for this long with no peer to watch for a successor.
+/// No successor delivers anything for this long after an end has sent a heartbeat that its peer echoes.
 inline constexpr Duration kLease = std::chrono::seconds(3);
 /// A successor whose predecessor may be alive delivers nothing for this long. The margin is for clocks that drift.
 inline constexpr Duration kSuccessorsWait = kLease + std::chrono::milliseconds(250);
-/// No successor waits for an end that has never attached, so any freeze of this length, which shows as a stall,
+/// No successor waits for an end that its peer does not know, so any freeze of this length, which shows as a stall,
 /// must have been watched from its start.
 inline constexpr Duration kMaxFreezeWithoutLease = std::chrono::milliseconds(800);
 
@@ -19,27 +20,47 @@ inline constexpr Duration kMaxFreezeWithoutLease = std::chrono::milliseconds(800
 /// only hide a lapse from the peer, and can only make one up at the end itself.
 bool has_lapsed(const Credentials& end, const Credentials& peer);
 
-/// The freezes of this process since the peer last showed that this end still holds the stream.
-class Freezes {
+/// When the peer last showed that this end holds the stream, and how this process has been frozen since.
+class Lease {
  public:
-  explicit Freezes(const Clock& clock) : clock_(clock), noted_(clock.freezes().at_most) {}
+  /// `disk` is null for an ephemeral stream, which can have no successor.
+  Lease(const Clock& clock, const Disk* disk);
+
+  /// Unlike the core's time, this is read afresh, and goes on while the host is suspended.
+  Time now() const { return disk_ != nullptr ? Time(disk_->uptime().time) : clock_.now(); }
+  Time opened() const { return opened_; }
+  Duration age() const { return now() - opened_; }
+  bool was_granted() const { return renewed_at_.has_value(); }
+  bool holds() const { return disk_ == nullptr || (renewed_at_ && age() < *renewed_at_ + kLease); }
 
   /// Call this soon after a long freeze, or it counts as one with those that follow it.
-  void note();
-  /// Fills in the fields about freezes.
+  void note_freezes();
+  /// Fills in the age and the fields about freezes.
   void describe(Credentials& own) const;
 
-  WakeCounts wake_counts() const { return counts_; }
-  /// Only a heartbeat that repeats this end's count shows anything. Another may have waited out the freeze in a socket.
-  void on_heartbeat(const WakeCounts& peer);
-  void on_new_peer() { counts_.echoed = 0; }
+  /// For a heartbeat that is sent now.
+  Stamps take_stamps();
+  /// Whether the peer's lease may run out before the next regular heartbeat.
+  bool owes_echo() const { return peers_stamp_ - echoed_ >= kLease / 3; }
+  void on_new_peer(Duration its_age) { peers_stamp_ = echoed_ = its_age; }
+  void on_heartbeat(const Stamps& peer);
+  void renew(Duration stamp);
 
  private:
+  void add_freeze(Duration length, Time began);
+
   const Clock& clock_;
-  Duration noted_;
-  WakeCounts counts_;
-  Duration longest_{};
-  std::optional<Time> first_began_;  // This leaves out freezes that are too short to end any lease.
+  const Disk* disk_;
+  Time opened_ = now();
+  std::optional<Duration> renewed_at_;  // This and the next are ages.
+  Duration woke_at_{};
+  Duration peers_stamp_{};
+  Duration echoed_{};
+  Time noted_at_ = opened_;
+  Duration frozen_;  // These two are the clocks' totals at that time.
+  Duration suspended_;
+  Duration longest_freeze_{};
+  std::optional<Time> first_freeze_began_;  // This leaves out freezes that are too short to end any lease.
 };
 
 }  // namespace taketurns

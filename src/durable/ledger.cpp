@@ -25,7 +25,8 @@ void Ledger::save(const Cursor& place, bool finished, const Fence& fence) {
                     .former_bytes = place.bytes < former_bytes_ ? former_bytes_ : 0,
                     .crc_bytes = crc_bytes,
                     .issuer = own.incarnation & Cursor::kMaxIssuer,
-                    .lock = own.epoch != 0 ? own.lock : wanted().lock});
+                    .lock = own.epoch != 0 ? own.lock : wanted().lock,
+                    .earlier_issuer = own.predecessor});
 }
 
 void Ledger::save_holder(const Fence& fence) {

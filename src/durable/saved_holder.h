@@ -6,6 +6,8 @@ namespace taketurns {
 
 /// What an end saves of the last incarnation of its peer that held the stream.
 struct SavedHolder {
+  static constexpr uint64_t kNobody = 2;  // Incarnations are odd.
+
   uint64_t incarnation = 0;
   uint64_t lock = 0;           // See Disk::lock().
   bool awaits_expiry = false;  // The lease of an earlier holder may still run.
@@ -16,6 +18,8 @@ struct SavedHolder {
   /// Incarnations that never met it have watched for a successor for this long, with less than a lease between them.
   Duration watched{};
   Duration first_downtime{};  // The downtime before the first of them, which may be mostly from before any freeze.
+  /// Until the holder has saved its own state and is served, the last one that was. SavedState encodes this.
+  uint64_t last_served = 0;
 
   bool operator==(const SavedHolder&) const = default;
   static void fields(auto& self, auto& codec) {

@@ -26,18 +26,19 @@ struct SavedState {
   KnownPeer peer;
   bool is_in_doubt = false;  // A sender sets this while its last receiver is not known to hold all up to `cursor`.
   SavedHolder holder;
-  HostSet first_addresses;    // Where a receiver first waited, until a sender has attached.
-  uint64_t former_bytes = 0;  // A sender had so many acknowledged before it forgot its digests.
-  uint64_t crc_bytes = 0;     // The digest continues from an earlier release's CRC of so many bytes.
-  uint64_t issuer = 0;        // That of the incarnation which saved this.
-  uint64_t lock = 0;          // That of the last incarnation which was admitted.
+  HostSet first_addresses;      // Where a receiver first waited, until a sender has attached.
+  uint64_t former_bytes = 0;    // A sender had so many acknowledged before it forgot its digests.
+  uint64_t crc_bytes = 0;       // The digest continues from an earlier release's CRC of so many bytes.
+  uint64_t issuer = 0;          // That of the incarnation which saved this.
+  uint64_t lock = 0;            // That of the last incarnation which was admitted.
+  uint64_t earlier_issuer = 0;  // The issuer found this one at its opening.
 
   bool is_possible() const { return highest_epoch < kMaxCount && peer_epoch < kMaxCount; }
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
           self.peer.receiver_name, self.is_in_doubt, self.holder, self.peer.address, self.first_addresses,
-          self.former_bytes, self.crc_bytes, self.issuer, self.lock);
+          self.former_bytes, self.crc_bytes, self.issuer, self.lock, self.earlier_issuer, self.holder.last_served);
     codec.require(self.is_possible());
   }
 };

@@ -66,7 +66,7 @@ Sender Endpoint::open_sender(const Peer& peer, std::string name, SenderOptions o
   return Sender(open_stream(reactor(), name, "sender", options, [&](Transport& transport, auto& calls) {
     std::unique_ptr<SendStream> stream = transport.open_sender(peer, std::move(name), options);
     calls.template emplace<SendCalls>(*stream, options.queue_limit.value_or(kDefaultQueueLimit),
-                                      options.queue_limit.value_or(kGrownQueueLimit));
+                                      options.queue_limit.value_or(kGrownQueueLimit), options.uncommitted_limit);
     return stream;
   }));
 }

@@ -53,6 +53,7 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
                                },
                            .on_release_due = [] {},
                            .fail = [this] { throw fail_streams(); },
+                           .lock = [this] { return set_time_for_call(), false; },
                            .serve_meanwhile = [this] { return serve_within_call(); },
                            // Messages that a timer sends would keep the loop polling, whether or not replies came.
                            .on_sent =
@@ -60,6 +61,11 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
                                  if (has_heard()) on_sent(unreceived, last_pass_);
                                }});
   }
+
+  // The reactor may own streams, which use the host as they close.
+  ~Implementation() { application_.drop_lock(); }
+
+  ApplicationTransport& application() { return application_; }
 
   /// Applies EventLoop::run()'s rules to the exceptions of `work`.
   auto guarded(const auto& work) {
@@ -80,6 +86,7 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
   }
 
   void make_pass() {
+    const auto passing = set_while_held(is_within_pass_);
     last_pass_ = std::chrono::steady_clock::now();
     serve();
     if (application_.has_work()) {
@@ -94,6 +101,12 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
   std::atomic<int> calls_of_stop = 0;  // Those under way. It is no mutex, so that a signal handler may stop the loop.
 
  private:
+  /// The callbacks of a quick pass share its time.
+  void set_time_for_call() {
+    if (!home().is_current()) return;
+    if (!is_within_pass_ || std::chrono::steady_clock::now() >= last_pass_ + kMaxUnserved) set_time_unserved();
+  }
+
   /// Serves the network if a pass is overdue, and leaves the callbacks listed. The call may come from a callback, since
   /// that runs at a safe point. Returns how soon to do this again.
   Duration serve_within_call() {
@@ -113,6 +126,7 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
 
   ApplicationTransport& application_;
   Time last_pass_ = std::chrono::steady_clock::now();
+  bool is_within_pass_ = false;
   bool is_within_call_ = false;
 };
 
@@ -128,7 +142,7 @@ EventLoop::~EventLoop() {
 
 Transport& EventLoop::transport() {
   implementation_->home().require_current();
-  return implementation_->application_transport();
+  return implementation_->application();
 }
 
 Address EventLoop::address() const { return implementation_->address(); }

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include "endpoint/stream_handle_state.h"
-#include "stream/outbox.h"
 
 namespace taketurns {
 namespace {
@@ -32,9 +31,6 @@ bool wait_for_acknowledgement(State& state, const Wait& wait, const auto& choose
       state.sending().begin_flush();
     }
     std::unique_ptr<State, decltype(end_flush)> flushing(&state);
-    // A stream that was delivered must not seem to have failed.
-    if (access.is_out_of_time() && place->ended && wait.rest <= Duration{} && !wait.stop.stop_requested())
-      state.open<Outbox>().stop_lingering();
     result = state.sending().acknowledgement_of(*place, seeks);
     if (!result && access.may_wait() && !access.is_out_of_time()) std::ignore = flushing.release();
     return result.has_value();

@@ -72,6 +72,7 @@ class ApplicationTransport::End : public Kind {
   void report_disk_wait(Duration time) override {
     transport_.change([&] { stream_->report_disk_wait(time); });
   }
+  void restart_timeout() override { stream()->restart_timeout(); }
   void set_blocked(bool blocked) override { stream()->set_blocked(blocked); }
 
  protected:
@@ -86,18 +87,16 @@ class ApplicationTransport::End : public Kind {
 class ApplicationTransport::SendEnd final : public End<SendStream> {
  public:
   SendEnd(ApplicationTransport& transport, std::unique_ptr<SendStream> stream, std::shared_ptr<Delivery> on_change,
-          Bytes queue_limit)
+          Bytes queue_limit, std::optional<Bytes> uncommitted_limit)
       : End(transport, std::move(stream), std::move(on_change)),
         queue_limit_(queue_limit),
-        calls_(*stream_, queue_limit, queue_limit) {}
+        calls_(*stream_, queue_limit, queue_limit, uncommitted_limit) {}
 
   void send(Payload message) override {
     transport_.change([&] {
       if (!calls_.is_ready_for(message)) {
         throw Error(ErrorCode::invalid_argument,
-                    fmt::format("stream \"{}\": the messages that the receiver has yet to take would exceed the queue "
-                                "limit of {}. Wait for handed_over() to grow, or raise queue_limit",
-                                stream_->status().name, to_string(queue_limit_)));
+                    fmt::format("stream \"{}\": {}", stream_->status().name, describe_lack_of_room()));
       }
       if (const void* const pointer = message.owner.get(); message.owner.use_count() > 0) {
         message.owner = stand_in(pointer, std::make_shared<Delivery>(nullptr, std::move(message.owner)),
@@ -115,6 +114,7 @@ class ApplicationTransport::SendEnd final : public End<SendStream> {
   }
   Cursor queued() const override { return stream()->queued(); }
   uint64_t handed_over() const override { return stream()->handed_over(); }
+  uint64_t released() const override { return stream()->released(); }
   Bytes unreceived() const override { return stream()->unreceived(); }
   void set_flushing(bool flushing) override {
     transport_.change([&] { stream_->set_flushing(flushing); });
@@ -127,6 +127,19 @@ class ApplicationTransport::SendEnd final : public End<SendStream> {
   }
 
  private:
+  std::string describe_lack_of_room() const {
+    if (calls_.awaits_commit()) {
+      return fmt::format(
+          "the messages that the receiver has yet to commit exceed the limit of {}. Wait for "
+          "acknowledged() to grow, or raise uncommitted_limit",
+          to_string(calls_.uncommitted_limit()));
+    }
+    return fmt::format(
+        "the messages that the receiver has yet to take would exceed the queue limit of {}. Wait for "
+        "handed_over() to grow, or raise queue_limit",
+        to_string(queue_limit_));
+  }
+
   const Bytes queue_limit_;
   SendCalls calls_;
 };
@@ -240,12 +253,13 @@ void ApplicationTransport::prepare_to_open(std::string_view name, std::string_vi
 std::unique_ptr<SendStream> ApplicationTransport::open_sender(const Peer& peer, std::string name,
                                                               SenderOptions options) {
   const Bytes queue_limit = options.queue_limit.value_or(kDefaultQueueLimit);
+  const std::optional<Bytes> uncommitted_limit = options.uncommitted_limit;
   prepare_to_open(name, "sender", options);
   return change([&] {
     const std::shared_ptr<Delivery> on_change = take_on_change(options);
     options.on_change = defer(on_change);
     return std::make_unique<SendEnd>(*this, core_->open_sender(peer, std::move(name), std::move(options)), on_change,
-                                     queue_limit);
+                                     queue_limit, uncommitted_limit);
   });
 }
 

@@ -28,11 +28,12 @@ class ApplicationTransport final : public Transport {
     std::function<void()> on_release_due;
     /// This is called in the handler of an exception that cut a change short. It fails every stream, and throws.
     std::function<void()> fail;
-    /// A host whose other threads serve the core sets these two, which bracket each use of it. The second is called if
-    /// the first returned true.
+    /// These two bracket each use of the core. The first brings its clock up to date, and keeps out any other threads
+    /// that serve it. The second is called if the first returned true.
     std::function<bool()> lock;
     std::function<void(bool has_changed)> unlock;
-    /// Any other host sets this, which is called between the parts of a long call. It must not call run_next().
+    /// A host without such threads sets this, which is called between the parts of a long call. It must not call
+    /// run_next().
     FolderDisk::Meanwhile serve_meanwhile;
     /// This may be null. See Reactor::on_sent().
     std::function<void(Bytes unreceived)> on_sent;
@@ -45,6 +46,7 @@ class ApplicationTransport final : public Transport {
   bool has_work() const { return !callbacks_.empty() || !releases_.empty(); }
   /// Destroys the owners that the core has let go of, and then calls the first callback that is due.
   void run_next();
+  void drop_lock() { host_.lock = nullptr; }
   void drop_callbacks() { callbacks_.clear(); }
 
   Time now() const override { return core()->now(); }

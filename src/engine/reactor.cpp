@@ -37,9 +37,9 @@ Reactor::Reactor(const EndpointOptions& options, LogOptions log, std::shared_ptr
       network_(options.listen, options.settings.ports, clock_, chosen_interfaces(options.interfaces, options.listen)),
       poller_(network_.socket().descriptor(), network_.other_sockets()),
       crypto_(make_system_crypto()),
-      disk_(options.state_folder.empty()
-                ? nullptr
-                : std::make_shared<FolderDisk>(options.state_folder, [this] { poller_.wake(); })),
+      disk_(options.state_folder.empty() ? nullptr
+                                         : std::make_shared<FolderDisk>(
+                                               options.state_folder, [this] { poller_.wake(); }, clock_)),
       local_peers_(
           options.settings.shared_memory.value_or(false)
               ? std::make_unique<UnixLocalPeers>(*crypto_, options.key, local_address(network_.socket().descriptor()))

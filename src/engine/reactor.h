@@ -38,6 +38,8 @@ class Reactor {
   ApplicationTransport& application_transport();
   /// Advances the transport's clock to a reading of the system's monotonic clock.
   void set_time(Time real) { core_->set_time(clock_.from_real(real)); }
+  /// Brings that clock up to date, for a call that no poll need follow.
+  void set_time_unserved() { core_->set_time_unserved(clock_.now()); }
   /// Runs what is due, and transmits.
   void poll();
   /// Schedules a poll within `delay` of real time, for a caller that skips polling now.

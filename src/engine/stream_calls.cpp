@@ -8,6 +8,10 @@ constexpr Duration kGrowAfter = std::chrono::seconds(1);
 // Bookkeeping counts too, so that empty and unowned messages cannot pile up without end.
 Bytes cost_of(Bytes owned) { return owned + Bytes(192); }
 
+Bytes default_uncommitted_limit(Bytes queue_limit) {
+  return std::clamp(queue_limit, Bytes(16 << 20), Bytes(256 << 20)) * 16;
+}
+
 // The copy shares no memory with the stream, since another thread may catch it.
 Error failure_of(const Stream& stream) {
   const Error error = *stream.status().error;
@@ -39,12 +43,39 @@ bool has_reached(const Stream& stream, const Cursor& place) {
 
 }  // namespace
 
+SendCalls::SendCalls(SendStream& stream, Bytes queue_limit, Bytes grown_limit, std::optional<Bytes> uncommitted_limit)
+    : stream_(stream),
+      queue_limit_(queue_limit),
+      grown_limit_(grown_limit),
+      uncommitted_limit_(std::max(uncommitted_limit.value_or(default_uncommitted_limit(queue_limit)), Bytes())),
+      last_queued_(stream.queued()) {}
+
+void SendCalls::follow_stream() {
+  const auto count_from = [this](uint64_t message) {
+    return last_queued_.messages - std::min(message, last_queued_.messages);
+  };
+  const uint64_t kept = count_from(stream_.released());
+  for (const uint64_t unread = count_from(stream_.handed_over()); costs_.size() > unread;) {
+    if (costs_.size() <= kept) {
+      uncommitted_.push_back(costs_.front());
+      uncommitted_cost_ += costs_.front();
+    }
+    total_cost_ -= costs_.pop_front();
+  }
+  while (!uncommitted_.empty() && uncommitted_.size() + costs_.size() > kept)
+    uncommitted_cost_ -= uncommitted_.pop_front();
+}
+
 bool SendCalls::is_ready_for(Bytes size) {
   require_working(stream_);
-  const uint64_t handed_over = std::min(stream_.handed_over(), last_queued_.messages);
-  while (costs_.size() > last_queued_.messages - handed_over) total_cost_ -= costs_.pop_front();
+  follow_stream();
+  if (stream_.seek_request()) return true;
+  if (awaits_commit()) {
+    stream_.note_full_queue(false);
+    return false;
+  }
   const Bytes needed = total_cost_ + cost_of(size);
-  if (stream_.seek_request() || costs_.empty() || needed <= queue_limit_) return true;
+  if (costs_.empty() || needed <= queue_limit_) return true;
   if (stream_.note_full_queue(has_grown_) >= kGrowAfter && queue_limit_ < grown_limit_) {
     queue_limit_ = grown_limit_;
     has_grown_ = true;
@@ -79,7 +110,8 @@ void SendCalls::seek(const Cursor& place) {
   reported_request_.reset();
   last_queued_ = place;
   costs_.clear();
-  total_cost_ = {};
+  uncommitted_.clear();
+  total_cost_ = uncommitted_cost_ = {};
 }
 
 bool SendCalls::is_seek_requested() const {

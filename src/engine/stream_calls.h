@@ -10,14 +10,16 @@ namespace taketurns {
 /// Each call throws the error of a failed stream, unless the condition that it asks about was met first.
 class SendCalls {
  public:
-  /// The limit becomes `grown_limit` once the receiver has stopped taking messages.
-  SendCalls(SendStream& stream, Bytes queue_limit, Bytes grown_limit)
-      : stream_(stream), queue_limit_(queue_limit), grown_limit_(grown_limit), last_queued_(stream.queued()) {}
+  /// The limit becomes `grown_limit` once the receiver has stopped taking messages. See SenderOptions.
+  SendCalls(SendStream& stream, Bytes queue_limit, Bytes grown_limit, std::optional<Bytes> uncommitted_limit = {});
 
   /// Whether send() need wait no longer.
   bool is_ready_for(const Payload& message) { return is_ready_for(owned_size(message)); }
   /// As above, for a message of this size that the stream would own.
   bool is_ready_for(Bytes size);
+  /// Whether that last returned false because too much is uncommitted.
+  bool awaits_commit() const { return uncommitted_cost_ > uncommitted_limit_; }
+  Bytes uncommitted_limit() const { return uncommitted_limit_; }
   /// These two queue nothing, and return false, if a seek is requested.
   bool send(Payload message);
   bool finish();
@@ -44,15 +46,19 @@ class SendCalls {
   }
 
  private:
+  void follow_stream();
   static Bytes owned_size(const Payload& message) { return Bytes(message.owner ? message.bytes.size() : 0); }
 
   SendStream& stream_;
   Bytes queue_limit_;
   Bytes grown_limit_;
+  Bytes uncommitted_limit_;
   bool has_grown_ = false;
   Cursor last_queued_;
   Ring<Bytes> costs_;  // The cost of each queued message that the receiving application has not been handed yet.
   Bytes total_cost_;
+  Ring<Bytes> uncommitted_;  // The cost of each earlier one that the stream still keeps.
+  Bytes uncommitted_cost_;
   int flushes_ = 0;
   uint64_t seeks_ = 0;
   mutable std::optional<Cursor> reported_request_;

@@ -172,7 +172,10 @@ class Disk {
   /// Names the exclusive lock that this process has on the folder, and is not zero. No two live processes give the same
   /// name, so a copy of the folder has another.
   virtual uint64_t lock() const = 0;
+  /// This goes on while the host is suspended, which the core's clock does not.
   virtual Uptime uptime() const = 0;
+  /// How much of that time the host was suspended. A reading may fall short, by as long as it takes.
+  virtual Duration time_suspended() const = 0;
 };
 
 struct Platform {

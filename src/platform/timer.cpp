@@ -15,20 +15,30 @@ constexpr size_t kChildren = 4;
 }  // namespace
 
 void Clock::advance(Time now) {
+  const bool was_frozen = note_freeze(now);
   if (now >= wake_by_) {
     const Duration late = now - wake_by_;
     overload_.on_absence(late, now);
-    if (late > kMinFreeze) {
-      frozen_ += late;
-      freezes_ = {freezes_.at_most + (now - now_), now - now_, now};
-    } else {
-      absences_.add(late, now);
-      if (asleep_) lateness_ += (late - lateness_) / kLatenessSmoothing;
-    }
+    if (!was_frozen) absences_.add(late, now);
+    if (!was_frozen && asleep_) lateness_ += (late - lateness_) / kLatenessSmoothing;
   }
   asleep_ = false;
-  now_ = std::max(now_, now);
+  last_served_ = now_ = std::max(now_, now);
   wake_by_ = std::max(wake_by_, now_);  // A process can be frozen in the midst of its work too.
+}
+
+void Clock::advance_unserved(Time now) {
+  note_freeze(now);
+  now_ = std::max(now_, now);
+}
+
+// A timer may have been set since sleep(), or before the first call of it.
+bool Clock::note_freeze(Time now) {
+  const Time due = std::min(wake_by_, std::max(next_due(), last_served_));
+  if (now - kMinFreeze <= due || now < now_) return false;
+  frozen_ += now - std::max(due, now_);
+  freezes_ = {freezes_.at_most + (now - std::max(last_served_, freezes_.last_ended)), now - last_served_, now};
+  return true;
 }
 
 void Clock::run_due() {

@@ -17,10 +17,10 @@ class Clock {
   struct Freezes {
     Duration at_most{};  // Their sum, if each began when the process was last seen to run.
     Duration last{};
-    Time last_ended;
+    Time last_ended = Time::min();
   };
 
-  explicit Clock(Time now) : now_(now) {}
+  explicit Clock(Time now) : now_(now), last_served_(now) {}
 
   Time now() const { return now_; }
   /// The current time minus all the time that this process was frozen. Timeouts use it, so that a pause of this process
@@ -43,6 +43,9 @@ class Clock {
   void notice_short_freezes_until(Time time) { sleeps_lightly_until_ = std::max(sleeps_lightly_until_, time); }
 
   void advance(Time now);
+  /// The same for a caller that will not run the timers. Work that stays due counts as a freeze, however often it
+  /// calls.
+  void advance_unserved(Time now);
   /// Runs the timers that are due. A timer that they set waits for the next call, so this always terminates.
   void run_due();
   /// Returns when the next timer is due. If advance() comes after that time, the difference counts as lateness.
@@ -57,11 +60,14 @@ class Clock {
     bool before(const Entry& other) const { return due != other.due ? due < other.due : order < other.order; }
   };
 
+  /// Returns whether work has been due for so long that the process counts as frozen.
+  bool note_freeze(Time now);
   void schedule(Timer& timer, Time due);
   void remove(Timer& timer);
   void sift(size_t index, const Entry& entry);
 
   Time now_;
+  Time last_served_;
   Time wake_by_ = kNever;
   Time sleeps_lightly_until_ = Time::min();
   bool asleep_ = false;

@@ -30,8 +30,6 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
   if (is_before(committed_, ledger_.saved().cursor) && !seekable_) {
     fail(ErrorCode::history_lost, fmt::format("the receiving application resumes at byte {}, but had committed {}",
                                               committed_.bytes, ledger_.saved().cursor.bytes));
-  } else if (committed_.ended && ledger_.saved().finished && is_position_confirmed_) {
-    mark_finished();
   }
   if (!ledger_.resumed.is_linked) ledger_.remember({});
   if (durable_ && ledger_.resumed.start == Cursor{} && ledger_.saved() == SavedState{})
@@ -93,7 +91,7 @@ void Inbox::post(std::span<std::byte> buffer) {
 }
 
 std::optional<Message> Inbox::receive() {
-  if (!reassembly_.has_message()) return std::nullopt;
+  if (!has_message()) return std::nullopt;
   try {
     Message message = reassembly_.take();
     if (durable_) message.end.issuer = fence_.credentials().incarnation & Cursor::kMaxIssuer;
@@ -153,11 +151,8 @@ void Inbox::on_saved() {
   assert_invariants();
 }
 
-// The sender may have finished and exited, and its last Progress may be lost. An ephemeral end is final without it,
-// and so is one that an earlier run finished, unless only another stream's sender has come.
-bool Inbox::needs_no_peer() const {
-  return committed_.ended && (!durable_ || (ledger_.saved().finished && is_position_confirmed_ && !refusal_));
-}
+// The sender may have finished and exited, and its last Progress may be lost. An ephemeral end is final without it.
+bool Inbox::needs_no_peer() const { return committed_.ended && !durable_; }
 
 void Inbox::on_watched(Duration time_left) {
   if (answer_accepted_) return;
@@ -190,7 +185,7 @@ void Inbox::on_progress(const Progress& progress) {
   if (const std::optional<Reset> failure = reset_for(binding_)) return send_failure(*failure);
   if (answered_at_ && progress.age_at_answer > Duration{})
     fence_.note_holders_age(*answered_at_, progress.age_at_answer);
-  fence_.freezes().on_heartbeat(progress.wakes);
+  follow_stamps(progress);
   if (progress.receiver_epoch == 0 || (fence_.awaits_expiry() && !answer_.committed.ended)) {
     if (fence_.awaits_expiry()) save_holder();
     note_held_back();
@@ -203,7 +198,8 @@ void Inbox::on_progress(const Progress& progress) {
   sender_awaits_commits_ = progress.awaits_commits;
   fence_.adopt_epoch(progress.receiver_epoch);
   deaf_until_ = progress.hears_receiver ? Time() : context_.clock.now() + kStallAfter;
-  progress.hears_receiver ? on_heartbeat(progress.waiting.read()) : on_deaf_heartbeat(progress.waiting.read());
+  const bool is_heard = progress.hears_receiver && has_message() == reassembly_.has_message();
+  is_heard ? on_heartbeat(progress.waiting.read()) : on_deaf_heartbeat(progress.waiting.read());
   follow_rest(progress);
   if (progress.acknowledged.messages > acknowledged_.messages &&
       progress.acknowledged.messages <= committed_.messages) {
@@ -213,6 +209,14 @@ void Inbox::on_progress(const Progress& progress) {
   save_commit();
   pass_on(progress.blocked);
   owe_status({});
+}
+
+// A sender that has not saved this end's epoch could forget it, and would then keep no successor waiting.
+void Inbox::follow_stamps(const Progress& progress) {
+  fence_.on_heartbeat(progress.stamps);
+  if (progress.receiver_epoch == 0) return;
+  if (reassembly_.has_message() && !has_message()) notify();
+  fence_.renew_lease(progress.stamps.echoed);
 }
 
 // Only a wait for a message depends on the sending application. One for a commit's acknowledgement ends by itself.
@@ -272,7 +276,7 @@ std::optional<Status> Inbox::take_status() {
                 wants_more(),
                 blocked_send(),
                 liveness_.rest_left(),
-                fence_.freezes().wake_counts()};
+                fence_.lease().take_stamps()};
 }
 
 std::optional<Cursor> Inbox::replayed_place() const {

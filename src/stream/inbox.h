@@ -23,11 +23,12 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   bool sender_is_deaf() const override { return context_.clock.now() < deaf_until_; }
   void report_disk_wait(Duration time) override;
+  void restart_timeout() override { liveness_.excuse_silence(); }
   void post(std::span<std::byte> buffer) override;
   void withdraw() override { reassembly_.withdraw(); }
   Bytes arrived() const override { return reassembly_.arrived(); }
   std::optional<Message> receive() override;
-  bool has_message() const override { return reassembly_.has_message(); }
+  bool has_message() const override { return reassembly_.has_message() && fence_.lease().holds(); }
   void commit(const Cursor& end) override;
   void hurry_commits() override { owe_status({}); }
   bool is_asleep() const override { return may_sleep(); }
@@ -66,6 +67,8 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Impasse impasse() const override { return impasse_; }
 
   bool admit(InboxTable& session, const Offer& offer);
+  /// Whether the sender may go on with this end, in case the state here does not name it.
+  Tenure tenure_of(const Offer& offer) const;
   bool is_stranger(const Offer& offer) const;
   /// Why this receiver may be another worker than the one that the sender's name stands for, or nothing.
   std::string_view doubt_about_name(const Offer& offer) const;
@@ -87,6 +90,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void send_failure(const Reset& failure);
   void detach();
   void assert_invariants() const;
+  void follow_stamps(const Progress& progress);
   void follow_rest(const Progress& progress);
   void owe_status(Duration within);
 
@@ -109,8 +113,8 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Binding binding_;
   std::optional<Address> last_peer_;
   Answer answer_;  // The position at the time of attaching, from which the sender resumes however late it hears.
-  std::optional<Time> answered_at_;
-  bool answer_accepted_ = false;  // The sender has accepted the answer.
+  std::optional<Time> answered_at_;  // This is on the clock of the fence.
+  bool answer_accepted_ = false;     // The sender has accepted the answer.
   bool caller_continues_posts_ = false;
   bool status_owed_ = false;
   Credit announced_;

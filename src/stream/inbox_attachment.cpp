@@ -88,15 +88,27 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   if (answer_pending && offer.credentials.incarnation != own.peer_incarnation) return reject(not_now);
   if (fence_.awaits_forgotten_successor(offer.credentials, offer.unserved)) return reject(not_now);
   const auto made_after = offer.made_after != 0 ? std::optional(Time(Duration(offer.made_after))) : std::nullopt;
-  const Fence::Verdict verdict = admit_peer(offer.credentials, made_after, durable_ ? 0 : ephemeral_epoch_);
+  Credentials sender = offer.credentials;
+  sender.tenure = tenure_of(offer);
+  const Fence::Verdict verdict = admit_peer(sender, made_after, durable_ ? 0 : ephemeral_epoch_);
+  if (verdict == Fence::Verdict::peer_is_forgotten) return reject(detached(offer.binding, Detached::Cause::new_peer));
   if (verdict == Fence::Verdict::successor_has_lapsed && !is_over()) {
     fence_.revoke(offer.credentials);
     detach();
     save_commit();
   }
   if (!durable_) ephemeral_epoch_ = std::max(ephemeral_epoch_, own.peer_epoch);
-  if (const std::string reason = reason_to_fence(verdict); !reason.empty()) return reset(ErrorCode::fenced, reason);
-  return verdict == Fence::Verdict::admitted || reject(not_now);
+  if (const std::optional<Reset> refusal = reset_for(offer.binding, verdict)) return reject(*refusal);
+  return verdict == Fence::Verdict::admitted || reject(detached(offer.binding, not_now.cause));
+}
+
+// A lease rules out the sender's successor, but not that this end is another worker. Only its cursor or its address
+// speaks against that. A sender that cannot repair a loss is let in, so that both ends report the loss.
+Tenure Inbox::tenure_of(const Offer& offer) const {
+  const bool has_lost_data = committed_.bytes < offer.acknowledged_bytes;
+  if (has_lost_data && !(seekable_ && offer.seekable)) return Tenure::open;
+  const bool continues_stream = !has_lost_data && (committed_.messages > 0 || offer.is_for_standby);
+  return offer.credentials.tenure == Tenure::leased && !continues_stream ? Tenure::closed : offer.credentials.tenure;
 }
 
 // A receiver with another state is taken for the sender's last one on an empty disk, unless its name differs too.
@@ -134,7 +146,7 @@ void Inbox::answer() {
   if (const std::optional<Reset> failure = reset_for(binding_)) return session_->send(*failure);
   if (!can_answer()) return send_keepalive();
   answer_.credentials = fence_.present();
-  answered_at_ = answered_at_.value_or(context_.clock.now());
+  answered_at_ = answered_at_.value_or(fence_.now());
   session_->send(answer_);
 }
 
@@ -142,7 +154,7 @@ void Inbox::send_keepalive() {
   session_->send(Status{.binding = binding_,
                         .committed = is_position_confirmed_ ? committed_ : Cursor{},
                         .waiting = WaitReport::of(waiting()),
-                        .wakes = fence_.freezes().wake_counts()});
+                        .stamps = fence_.lease().take_stamps()});
 }
 
 // An unsaved epoch could be issued again after a crash, and an old Offer that quoted it would then displace its holder.
@@ -160,7 +172,8 @@ Detached Inbox::detached(const Binding& binding, Detached::Cause cause) const {
           settled_epoch(),
           is_position_confirmed_ ? committed_ : Cursor{},
           {},
-          static_cast<uint64_t>(context_.clock.now().time_since_epoch().count())};
+          static_cast<uint64_t>(fence_.now().time_since_epoch().count()),
+          is_fenced() && fence_.lease().was_granted() ? fence_.age() : Duration{}};
 }
 
 void Inbox::detach() {

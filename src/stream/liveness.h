@@ -18,6 +18,9 @@ class Liveness {
   ~Liveness();
 
   Duration silence() const { return clock_.awake() - last_vouched_for(); }
+  /// The part of any silence that counts toward the timeout.
+  Duration unexcused(Duration silence) const { return std::min(silence, clock_.awake() - excused_until_); }
+  void excuse_silence() { excused_until_ = clock_.awake(); }
   /// As silence(), but without opening heartbeats, which may be a standby's own.
   Duration unserved() const { return rest_ ? silence() : clock_.awake() - last_served_; }
 
@@ -26,8 +29,6 @@ class Liveness {
   void on_heartbeat(Duration unheard);
   /// Returns for how long the peer has been saying that it does not hear this end.
   Duration on_deaf_heartbeat();
-  /// No silence before this time counts.
-  void excuse_until(Time time) { last_heard_ = std::max(last_heard_, time); }
 
   bool is_resting() const { return rest_.has_value(); }
   bool rests_on_a_silent_session() const { return rest_ && rest_->session->is_silent(); }
@@ -52,6 +53,7 @@ class Liveness {
   const Clock& clock_;
   Time last_heard_ = clock_.awake();
   Time last_served_ = last_heard_;
+  Time excused_until_ = last_heard_;
   std::optional<Rest> rest_;
   std::optional<Time> deaf_since_;
 };

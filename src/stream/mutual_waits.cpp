@@ -41,7 +41,7 @@ bool SenderWaits::on_status(const Status& status, const Situation& own) {
     expires_ = own.expires;
     is_shown = true;
   };
-  const bool awaits_commit = own.is_all_read && is_flushing_ && status.wants_more;
+  const bool awaits_commit = own.is_all_read && (is_flushing_ || has_found_queue_full_) && status.wants_more;
   if (awaits_commit && !sends_while_blocked_) note(Kind::no_commit, {});
 
   // A send may yet go on when its queue grows, and a flush when the receiver's disk has saved a commit.

@@ -15,8 +15,6 @@ class SenderWaits {
   ~SenderWaits() { endpoint_.sends -= blocked_threads_ + int{is_flushing_}; }
 
   bool is_flushing() const { return is_flushing_; }
-  /// Whether the application waits, or polls, for room in the queue.
-  bool wants_room() const { return (blocked_threads_ > 0 || has_found_queue_full_) && !is_flushing_; }
   /// Whether not even a larger queue can end the wait.
   bool is_full_after_growing() const { return is_full_after_growing_; }
   Impasse impasse(Time now) const;

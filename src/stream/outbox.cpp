@@ -29,12 +29,12 @@ Outbox::Outbox(Context& context, StreamFlow& flow, std::string name, const Sende
       early_request_timer_(context.clock, [this] { send_request(); }),
       digest_timer_(context.clock, [this] { continue_digest(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
-  if (has_another_receiver()) fence_.disregard_holder();  // That one is no successor of this one.
+  if (has_another_receiver()) fence_.disregard_holder(!saved().ended);  // That one is no successor of this one.
   if (ledger_.crc_bytes != ledger_.saved().crc_bytes) forget_digests();
   binding_ = flow.add(*this);
   try {
     context.outboxes.emplace(name_, this);
-    prepare_to_finish_alone();
+    on_queue_changed();
     request_soon();
   } catch (...) {
     unregister({});
@@ -99,7 +99,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
   if (handed_over() >= queue_.end().messages) unread_since_ = context_.clock.awake();
   if (heartbeat_slack_ > Duration{} || !has_answer()) request_timer_.set_by(context_.clock.now() + kHeartbeat);
   queue_.push(std::move(message), is_end);
-  if (is_resting()) request_soon();
+  if (is_resting() || (has_answer() && fence_.lease().owes_echo())) request_soon();
   on_more_queued();
 }
 
@@ -121,8 +121,6 @@ void Outbox::on_more_queued() {
     request_soon();
   }
   on_queue_changed();
-  if (is_alone_ && !is_over() && may_rely_on_saved_end())
-    needs_no_peer() ? finish_alone() : queue_.release_before(queue_.digested());
   flow_.on_data_ready(*this);
 }
 
@@ -176,7 +174,7 @@ void Outbox::follow_credit(const Credit& credit) {
 bool Outbox::waits_for_credit() { return is_verified() && queue_.has_unsent() && !peek(1); }
 
 void Outbox::on_queue_changed() {
-  // Queued messages are judged once there is a receiver to tell, or none is needed. A cursor is judged at once.
+  // Queued messages are judged once there is a receiver to tell, or the stream has ended. A cursor is judged at once.
   const bool is_due = has_answer() || saved().ended || queue_.end() == queue_.base();
   if (is_due && queue_.contradicts_known_prefix()) diverge(queue_.known_prefix().end());
   if (queue_.is_digesting()) digest_timer_.set_now();

@@ -23,21 +23,20 @@ class Outbox final : public SendStream, public StreamEnd {
   Cursor acknowledged() const override { return acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   void report_disk_wait(Duration time) override;
+  void restart_timeout() override { liveness_.excuse_silence(); }
   void set_blocked(bool blocked) override { waits_.set_blocked(blocked); }
   void send(Payload message) override { enqueue(std::move(message), false); }
   void set_split(FlowSplit split) override;
   void finish() override { enqueue({}, true); }
   Cursor queued() const override { return queue_.end(); }
   uint64_t handed_over() const override;
+  uint64_t released() const override { return queue_.base().messages; }
   Bytes unreceived() const override { return queue_.unreceived(); }
   void set_flushing(bool flushing) override;
   Duration note_full_queue(bool has_grown) override;
   std::optional<Address> misdirection() const override { return misdirection_; }
   std::optional<Cursor> seek_request() const override;
   void seek(const Cursor& given) override;
-
-  /// Finishes without the receiver's confirmation, if the end was acknowledged a while ago. It is still asked for.
-  void stop_lingering();
 
   bool urgent() const { return urgent_; }
   bool is_durable() const { return durable_; }
@@ -82,11 +81,8 @@ class Outbox final : public SendStream, public StreamEnd {
   std::string describe_peer() const override;
   void on_failed() override;
   void on_saved() override;
-  bool needs_no_peer() const override;
+  bool needs_no_peer() const override { return has_delivered_end(); }
   Waiting::For obstacle() const override;
-  void finish_alone() override;
-  std::optional<Time> go_on_alone() override;
-  bool may_soon_need_no_peer() const override { return saved().ended && queue_.is_digesting(); }
   bool is_blocked() const override { return queue_.blocked_since().has_value(); }
   Impasse impasse() const override;
   Duration hopeless_for(const Impasse& impasse) const override;
@@ -125,6 +121,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void rebind();
   bool admit(const Answer& answer);
   void on_detached_when_over(const Detached& detached);
+  void fail_at_new_peer(const Cursor& committed);
   void fail_as_reported();
   /// Returns for how long the receiver has not had what this end sends.
   Duration note_silence(Duration at_receiver);
@@ -135,6 +132,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void fail_before_crc();
   void take_position(bool is_same_receiver);
   void note_reported_loss();
+  void doubt_saved_end(const Cursor& committed);
   void align();
   void request_seek(const Cursor& place, uint64_t crc_bytes);
   void reconcile();
@@ -145,12 +143,6 @@ class Outbox final : public SendStream, public StreamEnd {
   void follow_acknowledgement();
   void follow_hand_over(uint64_t messages);
   void diverge(const Cursor& place);
-
-  // outbox_saved_end.cpp finishes a stream without its receiver, if an earlier run delivered the end.
-  void prepare_to_finish_alone();
-  void doubt_saved_end(const Cursor& committed);
-  bool may_rely_on_saved_end() const;
-  void warn_of_no_receiver();
 
   // outbox_requests.cpp decides when to ask the receiver, and what to say.
   void on_request_due();
@@ -164,14 +156,14 @@ class Outbox final : public SendStream, public StreamEnd {
   Time next_idle_offer() const;
   Time own_step_within(Duration interval) const;
   /// Sends it once, and leaves this end as it is.
-  void send_reset(uint8_t code, std::string_view reason);
+  void send_reset(const Reset& reset);
   void request_soon();
   void request_early_if_blocked();
   void linger();
   void prove_source_if_idle();
   Offer offer() const;
-  Progress progress() const;
-  FrameWriter last_words() const;
+  Progress progress();
+  FrameWriter last_words();
 
   // outbox_waits.cpp finds waits of the applications for each other.
   void watch_for_impasse(const Status& status, uint64_t handed_over);
@@ -197,9 +189,9 @@ class Outbox final : public SendStream, public StreamEnd {
   // For the present repair, the application has been asked to seek to the end of what was delivered. The stream cannot
   // go on unless it does.
   bool has_asked_for_proof_ = false;
-  bool is_alone_ = false;  // It has waited out its timeout, and only digests messages on the way to its saved end.
 
   uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
+  std::optional<Address> attached_at_;
   bool was_invited_elsewhere_ = false;
   std::optional<Address> misdirection_;
   std::optional<Error> reported_failure_;  // The receiver's Reset.
@@ -214,7 +206,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Credit credit_;
   uint64_t refusal_time_ = 0;  // The last Detached::time in this session.
   Time refusal_heard_;
-  std::optional<Time> offered_at_;
+  std::optional<Time> offered_at_;  // This is on the clock of the fence.
   Duration age_at_answer_{};
 
   Timer request_timer_;

@@ -38,7 +38,7 @@ void Outbox::rebind() {
   credit_ = {};
   offered_at_.reset();
   waits_.end_impasse();
-  prepare_to_finish_alone();
+  on_queue_changed();
 }
 
 void Outbox::on_frame(const Answer& answer) {
@@ -53,9 +53,10 @@ void Outbox::on_frame(const Answer& answer) {
   attachment_ = Attachment::answered;
   answer_ = answer;
   responder_ = flow_.responder();
+  attached_at_ = peer();
   age_at_answer_ = fence_.age();
   linger_until_.reset();
-  receiver_has_left_ = is_alone_ = false;
+  receiver_has_left_ = false;
   last_reached_ = context_.clock.awake();
   on_heartbeat({});
   note_progress();
@@ -75,13 +76,16 @@ bool Outbox::admit(const Answer& answer) {
   if (verdict == Verdict::admitted) {
     has_refused_receiver_ = false;
     if (offered_at_) fence_.note_holders_age(*offered_at_, answer.age_at_offer);
+    fence_.renew_lease(offered_at_.value_or(fence_.lease().opened()) - fence_.lease().opened());
     return true;
   }
-  if (const std::string reason = reason_to_fence(verdict); !reason.empty()) {
+  if (const std::optional<Reset> refusal = reset_for(binding_, verdict)) {
     has_refused_receiver_ = true;
-    send_reset(static_cast<uint8_t>(ErrorCode::fenced), reason);
+    send_reset(*refusal);
   }
-  verdict == Verdict::superseded || verdict == Verdict::lapsed ? stop_telling() : rebind();
+  const bool is_against_this_end =
+      verdict == Verdict::superseded || verdict == Verdict::lapsed || verdict == Verdict::forgotten;
+  is_against_this_end ? stop_telling() : rebind();
   return false;
 }
 
@@ -90,7 +94,10 @@ void Outbox::on_frame(const Status& status) {
     if (state_ == StreamState::finished && status.finished) stop_telling();
     return;
   }
-  if (has_answer()) fence_.freezes().on_heartbeat(status.wakes);
+  if (has_answer()) {
+    fence_.on_heartbeat(status.stamps);
+    fence_.renew_lease(status.stamps.echoed);
+  }
   const Waiting receiver = status.waiting.read();
   if (status.credit.messages_below == 0) {
     if (has_answer()) {
@@ -104,12 +111,13 @@ void Outbox::on_frame(const Status& status) {
     return;
   }
   if (!has_answer() || attachment_ == Attachment::behind) return;
-  is_alone_ = false;
   const uint64_t handed_over = status.credit.messages_below - Credit::kMaxMessagesAhead;
   queue_.on_handed_over(handed_over);
   on_heartbeat(receiver, note_silence(status.silence));
   flow_.watch().on_heard(status.silence);
+  if (ledger_.wanted().holder.awaits_expiry && !fence_.awaits_expiry()) save_holder();
   await_next_heartbeat(status);
+  if (fence_.lease().owes_echo() && handed_over < queue_.end().messages) request_soon();
   follow_credit(status.credit);
   follow_commit(status.committed);
   if (status.replayed && is_replaying()) check_replay(*status.replayed);
@@ -142,6 +150,7 @@ void Outbox::on_frame(const Detached& detached) {
   if (!durable_ && !is_over() && responder_ != 0 && responder_ != flow_.responder()) {
     return on_frame(Reset{binding_, static_cast<uint8_t>(ErrorCode::peer_restarted), kEphemeralPeerRestarted});
   }
+  if (detached.cause == Cause::new_peer) return fail_at_new_peer(detached.committed.value_or(Cursor{}));
   if (!detached.reason.empty()) {
     // It may be the right receiver after all.
     peer_heard_ = true;
@@ -150,6 +159,8 @@ void Outbox::on_frame(const Detached& detached) {
   } else if (detached.cause == Cause::stranger) {
     refusal_.emplace(ErrorCode::peer_silent, "the receiver there is not this stream's, and is known by another name");
   }
+  if (offered_at_ && detached.former_holders_age > Duration{})
+    fence_.note_former_holder(*offered_at_, detached.former_holders_age);
   was_refused_ |= !has_answer();
   refusal_time_ = detached.time;
   refusal_heard_ = context_.clock.awake();
@@ -175,7 +186,7 @@ void Outbox::on_detached_when_over(const Detached& detached) {
 }
 
 void Outbox::on_frame(const Reset& reset) {
-  if (has_answer() && !is_over()) send_reset(reset.code, {});  // The receiver then knows that it was heard.
+  if (has_answer() && !is_over()) send_reset({binding_, reset.code});  // The receiver then knows that it was heard.
   const auto code = static_cast<ErrorCode>(reset.code);
   if (code == ErrorCode::history_lost) note_reported_loss();
   // A Reset does not fail a finished transfer if the receiver has shown that it holds the end.
@@ -183,10 +194,17 @@ void Outbox::on_frame(const Reset& reset) {
     mark_finished();
   } else if (!is_over()) {
     if (code == ErrorCode::aborted || code == ErrorCode::diverged) doubt_saved_end({});
+    may_have_no_successor_ = reset.may_have_no_successor;
     reported_failure_.emplace(code, std::string(reset.reason));
     fail_as_reported();
   }
   stop_telling();
+}
+
+void Outbox::fail_at_new_peer(const Cursor& committed) {
+  peer_heard_ = true;
+  if (is_before(committed, ledger_.wanted().cursor)) note_reported_loss();
+  on_frame(Reset{binding_, static_cast<uint8_t>(ErrorCode::fenced), describe_new_peer(), true});
 }
 
 // The process may end as soon as the stream has failed, so a doubt is saved first.

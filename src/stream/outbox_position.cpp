@@ -83,6 +83,14 @@ void Outbox::note_reported_loss() {
   acknowledged_ = {};
 }
 
+// A receiver that has not answered may still show that it lacks the end.
+void Outbox::doubt_saved_end(const Cursor& committed) {
+  const bool lacks_it = saved().ended ? !stands_at(committed, saved()) : committed.bytes < ledger_.former_bytes();
+  if (!durable_ || !lacks_it || ledger_.is_in_doubt) return;
+  ledger_.is_in_doubt = true;
+  save(ledger_.wanted().cursor);
+}
+
 // Moves the queue to the receiver's position, or asks the application to seek there.
 void Outbox::align() {
   assert(has_answer());
@@ -111,6 +119,12 @@ void Outbox::align() {
                          queue_.before(place.messages).bytes == place.bytes &&
                          queue_.before(place.messages).ended == place.ended;
   const bool is_comparable = ledger_.crc_bytes == answer_.crc_bytes || place == queue_.base();
+  const bool can_check = is_comparable && queue_.known_prefix().end().bytes >= ledger_.former_bytes();
+  if (place.bytes < ledger_.bytes_ever_saved() && !can_check && queue_.known_prefix().holds_back()) {
+    return fail(ErrorCode::history_lost,
+                "the receiver has lost data, and a repair cannot be compared with it, since the stream began before "
+                "release 0.3. To send it again unchecked, remove the sender's state");
+  }
   if (seekable_ && !(is_queued && is_comparable)) return request_seek(place, answer_.crc_bytes);
   queue_.send_from(place.messages);
   if (std::exchange(handed_over_, answer_.handed_over) != handed_over_) notify();

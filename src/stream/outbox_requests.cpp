@@ -93,7 +93,7 @@ void Outbox::send_request() {
   if (may_ask && !has_answer()) {
     flow_.repeat_last_words(name_);  // Without them, the receiver would take this Offer for a restart.
     frames.add(offer());
-    offered_at_ = offered_at_.value_or(now);
+    offered_at_ = offered_at_.value_or(fence_.now());
   }
   if (const std::optional<Reset> failure = reset_for(binding_)) {
     frames.add(*failure);
@@ -133,9 +133,9 @@ Time Outbox::own_step_within(Duration interval) const {
   return Time(kRestStep * (step + steps - (step + binding_.slot) % steps));
 }
 
-void Outbox::send_reset(uint8_t code, std::string_view reason) {
+void Outbox::send_reset(const Reset& reset) {
   FrameWriter frames;
-  frames.add(Reset{binding_, code, reason});
+  frames.add(reset);
   flow_.request(frames);
 }
 
@@ -144,11 +144,7 @@ void Outbox::send_reset(uint8_t code, std::string_view reason) {
 void Outbox::linger() {
   if (is_over() || !has_delivered_end()) return;
   linger_until_ = linger_until_.value_or(context_.clock.awake() + kLinger);
-  if (!awaits_confirmation_ || receiver_has_left_) stop_lingering();
-}
-
-void Outbox::stop_lingering() {
-  if (is_over() || !has_delivered_end() || !linger_until_ || context_.clock.awake() < *linger_until_) return;
+  if ((awaits_confirmation_ && !receiver_has_left_) || context_.clock.awake() < *linger_until_) return;
   mark_finished();
   start_telling(timeout_);
 }
@@ -182,14 +178,18 @@ Offer Outbox::offer() const {
           .name_is_unconfirmed = !flow_.destination().is_confirmed(),
           .same_address = last_address != 0 && last_address == address_checksum() ? peer() : std::nullopt,
           .round = offer_round(),
-          .unserved = durable_ && !is_over() ? liveness_.unserved() : Duration{}};
+          .unserved = durable_ && !is_over() ? liveness_.unserved() : Duration{},
+          .seekable = seekable_,
+          .is_for_standby = ledger_.wanted().cursor == Cursor{} && peer() != attached_at_};
 }
 
-Progress Outbox::progress() const {
+Progress Outbox::progress() {
   const uint64_t epoch = fence_.credentials().peer_epoch;
   const bool must_wait = fence_.awaits_expiry() && !answer_.committed.ended && !is_over() && !is_closing_;
+  const bool is_saved = ledger_.saved().peer_epoch == epoch &&
+                        ledger_.saved().issuer == (fence_.credentials().incarnation & Cursor::kMaxIssuer);
   return {.binding = binding_,
-          .receiver_epoch = ledger_.saved().peer_epoch == epoch && !must_wait ? epoch : 0,
+          .receiver_epoch = is_saved && !must_wait ? epoch : 0,
           .acknowledged = reported_commit_,
           .hears_receiver = is_over() || silence() < 2 * kHeartbeat + heartbeat_slack_,
           .waiting = WaitReport::of(waiting()),
@@ -200,12 +200,12 @@ Progress Outbox::progress() const {
           .blocked = handed_over() >= queue_.end().messages && !queue_.end().ended
                          ? waits_.token(context_.clock.awake())
                          : WaitToken{},
-          .wakes = fence_.freezes().wake_counts(),
+          .stamps = fence_.lease().take_stamps(),
           .awaits_commits = context_.clock.now() < awaits_commits_until_};
 }
 
 // What the flow goes on repeating once this stream is closed.
-FrameWriter Outbox::last_words() const {
+FrameWriter Outbox::last_words() {
   FrameWriter frames;
   if (is_over() && !telling_until_) return frames;
   if (has_lasting_failure()) {

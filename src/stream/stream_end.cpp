@@ -8,7 +8,8 @@ namespace taketurns {
 namespace {
 
 constexpr std::string_view kLapse =
-    "was frozen while its peer was away, so a successor may have taken over. If it has none, reopen the stream";
+    "this end was frozen while its peer was away, so a successor may have taken over. If it has none, reopen the "
+    "stream";
 
 // All of an endpoint's streams together confirm their silent holders at most once in this time, on average.
 constexpr Duration kConfirmationSpacing = std::chrono::milliseconds(5);
@@ -34,6 +35,7 @@ Credentials new_incarnation(Context& context, const SavedState& saved, bool dura
   own.identity = saved.identity != 0 || !durable ? saved.identity : own.incarnation;
   own.peer_identity = saved.peer.identity;
   own.predecessor = saved.issuer;
+  own.earlier_predecessor = saved.earlier_issuer;
   own.has_moved = saved.lock != 0 && saved.lock != context.disk.lock();
   return own;
 }
@@ -54,7 +56,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
           disk_for(context, name_, options), name_, role, options.resume_from,
           [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
       fence_(new_incarnation(context, ledger_.saved(), durable_), ledger_.saved().holder, context.clock,
-             durable_ ? &context.disk : nullptr, timeout_),
+             durable_ ? &context.disk : nullptr, timeout_, options.accepts_new_peer),
       peer_role_(role == "sender" ? "receiver" : "sender"),
       watchdog_(context.clock, [this] { watch(); }),
       has_callback_(options.on_change != nullptr),
@@ -114,6 +116,7 @@ void StreamEnd::fail_alone(ErrorCode code, std::string_view cause) {
 }
 
 void StreamEnd::fail(const Reset& reset) {
+  may_have_no_successor_ |= reset.may_have_no_successor && !is_over();
   fail_alone(static_cast<ErrorCode>(reset.code), fmt::format("the {} says: {}", peer_role_, reset.reason));
 }
 
@@ -129,16 +132,37 @@ void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
 }
 
 Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, std::optional<Time> made_after, uint64_t floor) {
-  const Fence::Verdict verdict = fence_.admit(peer, made_after, floor, liveness_.unserved());
+  const Fence::Verdict verdict = fence_.admit(peer, made_after, floor);
   if (verdict == Fence::Verdict::superseded) fail_as_superseded();
-  if (verdict == Fence::Verdict::lapsed) fail(ErrorCode::fenced, fmt::format("this end {}", kLapse));
+  if (!is_over() && (verdict == Fence::Verdict::lapsed || verdict == Fence::Verdict::forgotten)) {
+    may_have_no_successor_ = true;
+    fail(ErrorCode::fenced, verdict == Fence::Verdict::lapsed ? std::string(kLapse) : describe_new_peer());
+  }
   return verdict;
 }
 
-std::string StreamEnd::reason_to_fence(Fence::Verdict verdict) const {
-  if (verdict == Fence::Verdict::peer_is_superseded) return fmt::format("a later {} has taken over", peer_role_);
-  const bool has_lapsed = verdict == Fence::Verdict::peer_has_lapsed || verdict == Fence::Verdict::successor_has_lapsed;
-  return has_lapsed ? fmt::format("the {} {}", peer_role_, kLapse) : "";
+std::optional<Reset> StreamEnd::reset_for(const Binding& binding, Fence::Verdict verdict) {
+  constexpr auto kCode = static_cast<uint8_t>(ErrorCode::fenced);
+  switch (verdict) {
+    case Fence::Verdict::peer_is_superseded:
+      return Reset{binding, kCode, "a later process has taken this end over. To replace that one, reopen the stream"};
+    case Fence::Verdict::peer_may_be_older:
+      return Reset{binding, kCode,
+                   "another process has held this end, and may be the later one. If it is not, reopen the stream",
+                   true};
+    case Fence::Verdict::peer_has_lapsed:
+    case Fence::Verdict::successor_has_lapsed:
+      return Reset{binding, kCode, kLapse, true};
+    default:
+      return std::nullopt;
+  }
+}
+
+std::string StreamEnd::describe_new_peer() const {
+  return fmt::format(
+      "the {}'s state does not name this {}. It is another worker, or may have forgotten a successor. To go on with "
+      "it, reopen the stream",
+      peer_role_, peer_role_ == "sender" ? "receiver" : "sender");
 }
 
 void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }

@@ -42,14 +42,8 @@ class StreamEnd : private SessionWatch::Member {
   /// This is called once. The end must release the application's buffers.
   virtual void on_failed() = 0;
   virtual void on_saved() = 0;
-  /// Whether the stream is done even if the peer never speaks again.
+  /// Whether the peer has said all that this end needs in order to finish.
   virtual bool needs_no_peer() const { return false; }
-  /// Whether work that is under way at this end decides that. The timeout waits for it.
-  virtual bool may_soon_need_no_peer() const { return false; }
-  /// The timeout has passed, and the stream needs no peer.
-  virtual void finish_alone() { mark_finished(); }
-  /// The timeout has passed in silence. If the stream goes on without its peer, returns when the next one begins.
-  virtual std::optional<Time> go_on_alone() { return std::nullopt; }
   /// This is called several times within a timeout. The stream fails if its peer stays silent for `time_left`.
   virtual void on_watched(Duration /*time_left*/) {}
   /// Whether heartbeats pass, but data does not.
@@ -63,7 +57,10 @@ class StreamEnd : private SessionWatch::Member {
   StreamStatus describe() const;
   /// It lacks the fields that only one end has.
   PeerDetails details() const {
-    return {.peer_heard = peer_heard_, .is_telling_peer = telling_until_.has_value(), .crc_bytes = ledger_.crc_bytes};
+    return {.peer_heard = peer_heard_,
+            .is_telling_peer = telling_until_.has_value(),
+            .crc_bytes = ledger_.crc_bytes,
+            .may_have_no_successor = is_fenced() && may_have_no_successor_};
   }
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }
@@ -71,6 +68,7 @@ class StreamEnd : private SessionWatch::Member {
   /// A wait that is made in slices has gaps, so one heartbeat that does not show it is not its end.
   Time end_of_reported_wait() const { return context_.clock.awake() + kHeartbeat * 5 / 2 + heartbeat_slack_; }
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
+  bool is_fenced() const { return error_ && error_->code() == ErrorCode::fenced; }
   Duration silence() const { return is_asleep() ? Duration{} : liveness_.silence(); }
   bool may_sleep() const { return sleeps_when_idle_ && state_ == StreamState::flowing; }
   /// Call it just before a sleep ends.
@@ -110,10 +108,11 @@ class StreamEnd : private SessionWatch::Member {
   void fail_alone(ErrorCode code, std::string_view cause);
   /// As Fence::admit(). It fails this end if the verdict is against it.
   Fence::Verdict admit_peer(const Credentials& peer, std::optional<Time> made_after, uint64_t floor = 0);
-  /// What the peer is told with ErrorCode::fenced. It is empty unless the verdict is against the peer.
-  std::string reason_to_fence(Fence::Verdict verdict) const;
+  /// What the peer is told, if the verdict is against it.
+  static std::optional<Reset> reset_for(const Binding& binding, Fence::Verdict verdict);
   /// Saves what the fence knows of the holder, and leaves the rest of the state as it is.
   void save_holder();
+  std::string describe_new_peer() const;
   void fail_as_superseded();
   void throw_if_failed() const;
   [[noreturn]] void refuse(std::string_view cause) const;
@@ -131,6 +130,7 @@ class StreamEnd : private SessionWatch::Member {
   Fence fence_;
   Liveness liveness_{context_.clock};
   bool peer_heard_ = false;
+  bool may_have_no_successor_ = false;
   std::optional<Time> telling_until_;  // This is measured by Clock::awake().
   StreamState state_ = StreamState::opening;
   std::optional<Error> refusal_;  // Why a peer was rejected during the current silence.
@@ -151,8 +151,10 @@ class StreamEnd : private SessionWatch::Member {
   std::string stall_cause() const;
   void watch();
   void fail_at_timeout();
+  std::string describe_silence() const;
 
   const std::string_view peer_role_;
+  const bool had_ended_ = ledger_.saved().cursor.ended;  // At the opening.
   std::optional<Error> error_;
   std::optional<std::string> reason_for_peer_;
   Time last_progress_;

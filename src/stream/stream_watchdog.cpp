@@ -9,7 +9,8 @@ namespace {
 // How often a waiting end checks whether its wait has become a stall.
 constexpr Duration kWaitCheckInterval = std::chrono::milliseconds(100);
 
-constexpr Duration kLongestWaitAlone = std::chrono::seconds(10);
+// A stream without a timeout waits this long for a last word that it does not need.
+constexpr Duration kLongestFarewell = std::chrono::seconds(10);
 
 std::string_view cause_of(Impasse::Kind kind) {
   switch (kind) {
@@ -134,16 +135,17 @@ void StreamEnd::watch() {
   if (telling_until_) watchdog_.set(context_.clock.now() + (*telling_until_ - context_.clock.awake()));
   if (is_over() || is_asleep()) return;
   const Duration silent = silence();
-  fence_.freezes().note();
+  fence_.lease().note_freezes();
   if (durable_ && silent >= kStallAfter + heartbeat_slack_) confirm_holder();
-  on_watched(timeout_ - silent);
+  const Duration time_left = timeout_ - liveness_.unexcused(silent);
+  on_watched(time_left);
   const bool obstructed = is_obstructed();
   if (std::exchange(was_obstructed_, obstructed) != obstructed) notify();
   const Duration stall_after = kStallAfter + heartbeat_slack_;
   if (state_ == StreamState::flowing && (silent >= stall_after || obstructed)) enter(StreamState::stalled);
-  const Duration next = state_ == StreamState::flowing ? std::min(stall_after, timeout_) : timeout_;
+  const Duration next = state_ == StreamState::flowing ? std::min(stall_after - silent, time_left) : time_left;
   // Waking often lets the clock measure a pause of this process closely.
-  Duration sleep = std::min({next - silent, stall_after, timeout_ / 4});
+  Duration sleep = std::min({next, stall_after, timeout_ / 4});
   if (is_resting() && !liveness_.rests_on_a_silent_session()) {
     sleep = std::max(sleep, liveness_.rest_left());
   } else if (is_resting() && state_ == StreamState::stalled) {
@@ -156,37 +158,38 @@ void StreamEnd::watch() {
 }
 
 void StreamEnd::fail_at_timeout() {
-  if (may_soon_need_no_peer()) return;
-  // A saved end is relied on at the timeout, so a stream that has none needs a limit of its own.
-  if (!is_over() && silence() >= (timeout_ < kForever ? timeout_ : kLongestWaitAlone)) {
-    if (needs_no_peer()) return finish_alone();
-    if (const std::optional<Time> restart = go_on_alone()) liveness_.excuse_until(*restart);
-  }
+  if (timeout_ == kForever && silence() >= kLongestFarewell && needs_no_peer()) mark_finished();
   const Impasse stuck = impasse();
   const bool is_behind = stuck.kind == Impasse::Kind::sender_is_behind;
-  if (is_over() || std::max({silence(), own_disk_wait(), peer_disk_wait(), hopeless_for(stuck)}) < timeout_) return;
-  if (needs_no_peer()) return finish_alone();
+  const Duration silent = liveness_.unexcused(silence());
+  if (is_over() || std::max({silent, own_disk_wait(), peer_disk_wait(), hopeless_for(stuck)}) < timeout_) return;
+  if (needs_no_peer()) return mark_finished();
   const std::string time = to_string(timeout_);
   if (own_disk_wait() >= timeout_) {
     fail(ErrorCode::storage, fmt::format("this end's disk has not answered for {}", time));
   } else if (peer_disk_wait() >= timeout_) {
     fail(ErrorCode::storage, fmt::format("the {}'s disk has not answered for {}", peer_role_, time));
-  } else if (silence() < timeout_ && !is_behind) {
+  } else if (silent < timeout_ && !is_behind) {
     fail(ErrorCode::aborted, fmt::format("{}, for {} now", cause_of(stuck.kind), time));
-  } else if (silence() < timeout_) {
+  } else if (silent < timeout_) {
     fail(ErrorCode::aborted, fmt::format("the sender has waited {} for an acknowledgement, but cannot get one until it "
                                          "has queued again enough of its old messages to check them. Queue those first",
                                          time));
   } else if (refusal_) {
     enter_failure(refusal_->code(), refusal_->what());  // No Reset is kept, since a later sender may be compatible.
   } else {
-    fail(ErrorCode::peer_silent,
-         state_ == StreamState::opening
-             ? fmt::format("no {} with this key and stream answered in {}{}", peer_role_, time,
-                           context_.handshake.last_refusal("; "))
-             : fmt::format("the {} {} for {}", peer_role_,
-                           is_blocked() ? "has taken in none of the data" : "has been silent", time));
+    fail(ErrorCode::peer_silent, describe_silence());
   }
+}
+
+std::string StreamEnd::describe_silence() const {
+  const std::string time = to_string(timeout_);
+  const std::string cause = state_ == StreamState::opening
+                                ? fmt::format("no {} with this key and stream answered in {}{}", peer_role_, time,
+                                              context_.handshake.last_refusal("; "))
+                                : fmt::format("the {} {} for {}", peer_role_,
+                                              is_blocked() ? "has taken in none of the data" : "has been silent", time);
+  return had_ended_ ? cause + ". An earlier run had finished the stream, but nothing confirms that now" : cause;
 }
 
 }  // namespace taketurns

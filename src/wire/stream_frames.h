@@ -18,6 +18,13 @@ struct Binding {
   static void fields(auto& self, auto& codec) { codec(self.slot, self.number); }
 };
 
+/// On what terms an end goes on with a peer whose state does not name it.
+enum class Tenure : uint8_t {
+  open,    // It has not attached, or accepts any peer.
+  leased,  // Its lease rules out a successor.
+  closed,
+};
+
 /// The identity of one end of a stream, and the identity that it knows for the other end.
 struct Credentials {
   uint64_t incarnation = 0;    // This is drawn at random each time the end is opened.
@@ -33,21 +40,24 @@ struct Credentials {
   uint64_t peer_lock = 0;      // That of the last peer.
   Duration downtime{};         // For this long before the opening, that peer may have been replaced unnoticed.
   Duration earlier_watch{};    // See SavedHolder::watched.
-  Duration longest_freeze{};   // See Freezes for these two.
+  Duration longest_freeze{};   // See Lease for these two.
   Duration since_freeze{};     // The time since the first long one began.
   bool has_moved = false;      // Its state was in use under another lock, whose process may still live.
+  uint64_t holder = 0;         // The incarnation of the peer that its state names.
+  Tenure tenure = Tenure::open;
+  uint64_t earlier_predecessor = 0;
 
   static void fields(auto& self, auto& codec) {
     codec(self.incarnation, self.epoch, self.highest_epoch, self.peer_incarnation, self.peer_epoch, self.identity,
           self.peer_identity, self.predecessor, self.age, self.lock, self.peer_lock, self.downtime, self.earlier_watch,
-          self.longest_freeze, self.since_freeze, self.has_moved);
+          self.longest_freeze, self.since_freeze, self.has_moved, self.holder, self.tenure, self.earlier_predecessor);
   }
 };
 
-/// How often an end has woken from a freeze, and the last such count that it has had from its peer.
-struct WakeCounts {
-  uint32_t own = 0;
-  uint32_t echoed = 0;
+/// A durable end's age, and the last age that it has had from its peer. That echo renews the peer's lease.
+struct Stamps {
+  Duration own{};
+  Duration echoed{};
 
   static void fields(auto& self, auto& codec) { codec(self.own, self.echoed); }
 };
@@ -68,11 +78,13 @@ struct Offer {
   std::optional<Address> same_address;  // The name leads here, as it did when the credentials' peer was reached.
   Duration round{};                     // It may be repeated as rarely as this, unless it is Awaited.
   Duration unserved{};                  // For this long, apart from freezes, no receiver has served the sender.
+  bool seekable = false;
+  bool is_for_standby = false;  // Nothing is acknowledged, and the name has led to another address than the holder's.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.name, self.durable, self.credentials, self.made_after, self.receiver_name,
           self.knows_receiver, self.acknowledged_bytes, self.name_is_unconfirmed, self.same_address, self.round,
-          self.unserved);
+          self.unserved, self.seekable, self.is_for_standby);
   }
 };
 
@@ -179,12 +191,12 @@ struct Progress {
   Duration age_at_answer{};  // This is zero once a Status has come.
   Duration rest{};           // An idle stream may ask to go so long without a heartbeat. See SessionWatch.
   WaitToken blocked;         // This is set if the receiver has all that is queued, and the application waits.
-  WakeCounts wakes;
+  Stamps stamps;
   bool awaits_commits = false;  // The application has lately waited for a small commit, so none is to be delayed.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed,
-          self.impasse, self.age_at_answer, self.rest, self.blocked, self.wakes, self.awaits_commits);
+          self.impasse, self.age_at_answer, self.rest, self.blocked, self.stamps, self.awaits_commits);
   }
 };
 
@@ -207,7 +219,7 @@ struct Credit {
 };
 
 /// The receiver's position and credit. Until each end has saved the other's epoch, only `committed`, `waiting`
-/// and `wakes` are valid.
+/// and `stamps` are valid.
 struct Status {
   static constexpr int kType = 19;
 
@@ -221,11 +233,11 @@ struct Status {
   bool wants_more = false;         // The application waits for a message, and will not commit before it has one.
   WaitToken blocked_send;
   Duration rest{};  // What is left of the rest that the receiver has granted.
-  WakeCounts wakes;
+  Stamps stamps;
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.committed, self.credit, self.finished, self.waiting, self.replayed, self.silence,
-          self.wants_more, self.blocked_send, self.rest, self.wakes);
+          self.wants_more, self.blocked_send, self.rest, self.stamps);
   }
 };
 
@@ -240,6 +252,7 @@ struct Detached {
     stranger,  // The two ends belong to different streams of this name.
     failed,
     finished,
+    new_peer,  // The receiver's state does not name the sender, whose tenure rules that out.
   };
 
   Binding binding;
@@ -248,9 +261,10 @@ struct Detached {
   std::optional<Cursor> committed;  // The receiver's last commit, in case its last Status was lost.
   std::string_view reason;          // Why the receiver is a stranger.
   uint64_t time = 0;                // A reading of the receiver's clock, or zero.
+  Duration former_holders_age{};    // The receiver's age, if it has held the stream and is fenced.
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.cause, self.sender_epoch, self.committed, self.reason, self.time);
+    codec(self.binding, self.cause, self.sender_epoch, self.committed, self.reason, self.time, self.former_holders_age);
   }
 };
 
@@ -264,9 +278,10 @@ struct Reset {
   Binding binding;
   uint8_t code = 0;
   std::string_view reason;
+  bool may_have_no_successor = false;  // See PeerDetails.
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.code, self.reason);
+    codec(self.binding, self.code, self.reason, self.may_have_no_successor);
     // A later release may have more codes.
     if constexpr (!std::is_const_v<std::remove_reference_t<decltype(self)>>) {
       if (self.code == 0 || self.code > static_cast<uint8_t>(ErrorCode::message_too_large)) {

@@ -35,11 +35,13 @@ EndpointOptions options_of(const Key& key, const std::string& listen, int lanes,
           .interfaces = interfaces};
 }
 
-StreamOptions stream_options(bool durable, bool seekable, double timeout, const std::optional<Cursor>& resume_from) {
+StreamOptions stream_options(bool durable, bool seekable, double timeout, const std::optional<Cursor>& resume_from,
+                             bool accepts_new_peer) {
   return {.durable = durable,
           .timeout = seconds_argument(timeout, "timeout"),
           .resume_from = resume_from,
-          .seekable = seekable};
+          .seekable = seekable,
+          .accepts_new_peer = accepts_new_peer};
 }
 
 Endpoint* open_endpoint(EndpointOptions options, const std::optional<std::filesystem::path>& state_folder) {
@@ -65,19 +67,21 @@ auto constructor(Self* (*open)(EndpointOptions, Own...), EndpointOptions (*read_
 }
 
 Holder<SharedSender> open_sender(Endpoint& endpoint, const std::string& peer, const std::string& name, bool durable,
-                                 bool seekable, double timeout, const std::optional<Cursor>& resume_from, bool urgent,
-                                 std::optional<uint64_t> queue_limit) {
+                                 bool seekable, double timeout, const std::optional<Cursor>& resume_from,
+                                 bool accepts_new_peer, bool urgent, std::optional<uint64_t> queue_limit,
+                                 std::optional<uint64_t> uncommitted_limit) {
   const std::optional<Bytes> limit = queue_limit ? std::optional(bytes_argument(*queue_limit)) : std::nullopt;
-  const SenderOptions options{stream_options(durable, seekable, timeout, resume_from), urgent};
+  SenderOptions options{stream_options(durable, seekable, timeout, resume_from, accepts_new_peer), urgent};
+  if (uncommitted_limit) options.uncommitted_limit = bytes_argument(*uncommitted_limit);
   return Holder<SharedSender>(
       without_gil([&] { return new SharedSender(endpoint.open_sender(peer, name, options, limit)); }));
 }
 
 Holder<SharedReceiver> open_receiver(Endpoint& endpoint, const std::string& name, bool durable, bool seekable,
-                                     double timeout, const std::optional<Cursor>& resume_from, uint64_t window,
-                                     uint64_t max_message) {
-  const ReceiverOptions options{stream_options(durable, seekable, timeout, resume_from), bytes_argument(window),
-                                bytes_argument(max_message)};
+                                     double timeout, const std::optional<Cursor>& resume_from, bool accepts_new_peer,
+                                     uint64_t window, uint64_t max_message) {
+  const ReceiverOptions options{stream_options(durable, seekable, timeout, resume_from, accepts_new_peer),
+                                bytes_argument(window), bytes_argument(max_message)};
   return Holder<SharedReceiver>(without_gil([&] { return new SharedReceiver(endpoint.open_receiver(name, options)); }));
 }
 
@@ -154,7 +158,8 @@ template <typename Open, typename... Names>
 auto opener(py::class_<Endpoint, Holder<Endpoint>>& type, const char* name, Open open, const Names&... names) {
   return [=, &type](const auto&... own_options) {
     type.def(name, keeping_endpoint(open), names..., py::kw_only(), "durable"_a = false, "seekable"_a = false,
-             "timeout"_a = to_seconds(StreamOptions().timeout), "resume_from"_a = py::none(), own_options...,
+             "timeout"_a = to_seconds(StreamOptions().timeout), "resume_from"_a = py::none(),
+             "accepts_new_peer"_a = false, own_options...,
              "The two ends of a stream find each other by name, and may open in either order.");
   };
 }
@@ -165,7 +170,8 @@ void bind_endpoints(py::module_& module) {
   auto type =
       endpoint_class<Endpoint>(module, "Endpoint", "A UDP port with a thread that serves its streams.", &open_endpoint,
                                "listen"_a = to_string(EndpointOptions().listen), "state_folder"_a = py::none());
-  opener(type, "open_sender", &open_sender, "peer"_a, "name"_a)("urgent"_a = false, "queue_limit"_a = py::none());
+  opener(type, "open_sender", &open_sender, "peer"_a, "name"_a)("urgent"_a = false, "queue_limit"_a = py::none(),
+                                                                "uncommitted_limit"_a = py::none());
   opener(type, "open_receiver", &open_receiver, "name"_a)("window"_a = ReceiverOptions().window.count(),
                                                           "max_message"_a = ReceiverOptions().max_message.count());
   type.def("extend_digest", &extend_digest, "digest"_a, "data"_a,

@@ -149,8 +149,10 @@ class Endpoint(_AnyEndpoint, _Closing):
         seekable: bool = ...,
         timeout: float = ...,
         resume_from: Cursor | None = ...,
+        accepts_new_peer: bool = ...,
         urgent: bool = ...,
         queue_limit: int | None = None,
+        uncommitted_limit: int | None = None,
     ) -> Sender: ...
     def open_receiver(
         self,
@@ -160,6 +162,7 @@ class Endpoint(_AnyEndpoint, _Closing):
         seekable: bool = ...,
         timeout: float = ...,
         resume_from: Cursor | None = ...,
+        accepts_new_peer: bool = ...,
         window: int = ...,
         max_message: int = ...,
     ) -> Receiver: ...

@@ -38,9 +38,10 @@ class CursorFileTest : public testing::Test {
     disk.put(name, std::move(contents));
     return CursorFile(&disk, name, nullptr).saved();
   }
-  static std::vector<std::byte> golden(int version = StateCopy::kVersion) {
-    std::ifstream file(TAKETURNS_SOURCE_DIR "/tests/sim/protocol/state-version-" + std::to_string(version) + ".bin",
-                       std::ios::binary);
+  static std::vector<std::byte> golden(int version = StateCopy::kVersion, const std::string& suffix = "") {
+    std::ifstream file(
+        TAKETURNS_SOURCE_DIR "/tests/sim/protocol/state-version-" + std::to_string(version) + suffix + ".bin",
+        std::ios::binary);
     std::vector<std::byte> bytes;
     for (char byte = 0; file.get(byte);) bytes.push_back(static_cast<std::byte>(byte));
     return bytes;
@@ -86,7 +87,7 @@ TEST_F(CursorFileTest, ReadsAStateWithFewerOrMoreFields) {
 TEST_F(CursorFileTest, WritesVersion3) {
   save(kOlder);
   save(kNewer);
-  EXPECT_EQ(disk.files().at(kName), golden());
+  EXPECT_EQ(disk.files().at(kName), golden(3, "-with-all-fields"));
 }
 
 // A receiver has its first addresses only until it has a peer.
@@ -109,7 +110,7 @@ TEST_F(CursorFileTest, HasRoomForTheStateOfALongLife) {
 TEST_F(CursorFileTest, DamageToAnyByteLeavesTheOtherCopy) {
   save(kOlder);
   const size_t first_copy_size = disk.files().at(kName).size();
-  const std::vector<std::byte> sound = golden();
+  const std::vector<std::byte> sound = golden(3, "-with-all-fields");
   for (size_t i = 0; i < sound.size(); ++i) {
     std::vector<std::byte> contents = sound;
     contents[i] ^= std::byte{1};

@@ -1,4 +1,5 @@
-// What becomes of an end that was frozen while its peer restarted, and how long a successor waits.
+// What becomes of an end that was frozen while its peer restarted, and how long a successor waits. These ends
+// accept new peers, so that nothing but the lease stops them.
 #include "protocol/delivered_stream.h"
 #include "support/known_fault.h"
 
@@ -13,7 +14,7 @@ class Lease : public DeliveredStream {
   void start_afresh() {
     bed.filter = nullptr;
     for (Machine* machine : {&a, &b, &other}) wipe(*machine);
-    deliver_all(kSeekable);
+    deliver_all(kAccepting);
   }
   static void restart_after(Loss loss, Machine& machine, const sim::SimulatedDisk::Files& backup) {
     if (loss == Loss::restore) return replace_disk(machine, backup);
@@ -32,19 +33,19 @@ class Lease : public DeliveredStream {
           return sender->acknowledged().messages == wanted;
         },
         10s);
-    EXPECT_EQ(sender->acknowledged().messages, wanted);
+    EXPECT_EQ(sender->acknowledged().messages, wanted) << (failure_of(*sender) ? sender->status().error->what() : "");
     return time;
   }
   /// Returns that sender, and the receiver's state from before its successor. The cut lasts.
   std::pair<const SendStream*, sim::SimulatedDisk::Files> replace_a_sender_that_is_cut_off(bool has_attached) {
     bed.filter = nullptr;
     for (Machine* machine : {&a, &b, &other}) wipe(*machine);
-    has_attached ? deliver_all(kSeekable) : void(b.open_sink(kSeekable));
+    has_attached ? deliver_all(kAccepting) : void(b.open_sink(kAccepting));
     bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id() && packet.to != a.host.id(); };
-    const SendStream* predecessor = has_attached ? sender : &a.open_sender(b, kSeekable);
+    const SendStream* predecessor = has_attached ? sender : &a.open_sender(b, kAccepting);
     bed.run_for(1s);
     const sim::SimulatedDisk::Files backup = b.host.disk().files();
-    sender = &other.open_sender(b, kSeekable);
+    sender = &other.open_sender(b, kAccepting);
     deliver_more();
     return {predecessor, backup};
   }
@@ -63,11 +64,11 @@ TEST_F(Lease, SenderThatWakesIsFencedWhateverTheReceiverHasForgotten) {
       bed.run_for(backup_after);
       const sim::SimulatedDisk::Files backup = b.host.disk().files();
       replace_disk(other, a.host.disk().files());
-      sender = &other.open_sender(b, kSeekable);
+      sender = &other.open_sender(b, kAccepting);
       deliver_more();
       other.host.pause();
       restart_after(loss, b, backup);
-      sink = &b.open_sink(kSeekable);
+      sink = &b.open_sink(kAccepting);
       a.host.resume();
       sleeper.send({messages[2]});
       bed.run_for(1s);
@@ -87,12 +88,12 @@ TEST_F(Lease, ReceiverThatWakesIsFencedWhateverTheSenderHasForgotten) {
     bed.run_for(300ms);  // Heartbeats wait in its socket.
     const sim::SimulatedDisk::Files backup = a.host.disk().files();
     replace_disk(other, b.host.disk().files());
-    other.open_sink(kSeekable);
+    other.open_sink(kAccepting);
     move_address(b, other);
     deliver_more();
     restart_after(loss, a, backup);
     bed.filter = nullptr;
-    sender = &a.open_sender(b, kSeekable);
+    sender = &a.open_sender(b, kAccepting);
     b.host.resume();
     bed.run_for(1s);
     EXPECT_EQ(failure_of(*sink->stream), ErrorCode::fenced);
@@ -107,16 +108,16 @@ TEST_F(Lease, ReceiverThatWakesIsFencedWhateverTheSenderHasForgotten) {
 TEST_F(Lease, OpenBugAWipedReceiverServesAPredecessorThatWasCutOffOrBrieflyFrozen) {
   for (const bool is_frozen : {false, true}) {
     for (Machine* machine : {&a, &b, &other}) wipe(*machine);
-    const SendStream& predecessor = a.open_sender(b, kSeekable);
+    const SendStream& predecessor = a.open_sender(b, kAccepting);
     if (is_frozen) a.host.pause();
     bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
     bed.run_for(400ms);
-    b.open_sink(kSeekable);
-    sender = &other.open_sender(b, kSeekable);
+    b.open_sink(kAccepting);
+    sender = &other.open_sender(b, kAccepting);
     deliver_more();
     other.host.pause();
     wipe(b);
-    b.open_sink(kSeekable);
+    b.open_sink(kAccepting);
     bed.filter = nullptr;
     a.host.resume();
     bed.run_for(1s);
@@ -134,7 +135,7 @@ TEST_F(Lease, SuccessorThatIsStillThereComesBeforeAPredecessorThatWasCutOff) {
         bed.filter = nullptr;
         bed.run_for(downtime);
         restart_after(loss, b, backup);
-        sink = &b.open_sink(kSeekable);
+        sink = &b.open_sink(kAccepting);
         EXPECT_EQ(bed.run_until([sender = predecessor] { return sender->state() == StreamState::flowing; }, 1s),
                   kForever);
         deliver_more();
@@ -150,7 +151,7 @@ TEST_F(Lease, IdleSuccessorComesFirstAtAnyPhaseOfItsHeartbeat) {
     b.host.kill();
     bed.filter = nullptr;
     restart_after(Loss::restore, b, backup);
-    sink = &b.open_sink(kSeekable);
+    sink = &b.open_sink(kAccepting);
     EXPECT_EQ(bed.run_until([sender = predecessor] { return sender->state() == StreamState::flowing; }, 1s), kForever)
         << to_string(idle);
   }
@@ -167,7 +168,7 @@ TEST_F(Lease, PredecessorThatAForgetfulPeerServesEndsWhenItsSuccessorWakes) {
         bed.filter = nullptr;
         bed.run_for(freeze - 1s);
         restart_after(loss, b, backup);
-        b.open_sink(kSeekable);
+        b.open_sink(kAccepting);
         bed.run_for(1s);
         other.host.resume();
         bed.run_for(1s);
@@ -187,8 +188,8 @@ TEST_F(Lease, SuccessorWithACopiedStateWaitsThoughItsPeerKnowsNoHolder) {
       replace_disk(other, own.host.disk().files());
       wipe(is_sender ? b : a);
       Machine& receiving = is_copied && !is_sender ? other : b;
-      receiving.open_sink(kSeekable);
-      sender = &(is_copied && is_sender ? other : a).open_sender(receiving, kSeekable);
+      receiving.open_sink(kAccepting);
+      sender = &(is_copied && is_sender ? other : a).open_sender(receiving, kAccepting);
       const Duration time = deliver_more();
       EXPECT_EQ(time > 3s, is_copied) << is_sender;
       EXPECT_LT(time, is_copied ? 4s : 100ms);
@@ -199,17 +200,17 @@ TEST_F(Lease, SuccessorWithACopiedStateWaitsThoughItsPeerKnowsNoHolder) {
 TEST_F(Lease, SuccessorWaitsThoughTheReceiverRestartsMeanwhile) {
   start_afresh();
   a.host.pause();
-  sender = &clone(a).open_sender(b, kSeekable);
+  sender = &clone(a).open_sender(b, kAccepting);
   bed.run_for(100ms);
   b.restart();
-  b.open_sink(kSeekable);
+  b.open_sink(kAccepting);
   EXPECT_GT(deliver_more(), 3s);
 }
 
 TEST_F(Lease, WaitShowsAsAStall) {
   start_afresh();
   a.host.kill();
-  sender = &other.open_sender(b, kSeekable);
+  sender = &other.open_sender(b, kAccepting);
   bed.run_for(1s);
   for (const StreamStatus& status : {sender->status(), sink->stream->status()}) {
     EXPECT_EQ(status.state, StreamState::stalled);
@@ -222,17 +223,39 @@ TEST_F(Lease, WaitShowsAsAStall) {
 TEST_F(Lease, PlainRestartOfEitherEndIsImmediate) {
   start_afresh();
   a.restart();
-  sender = &a.open_sender(b, kSeekable);
+  sender = &a.open_sender(b, kAccepting);
   EXPECT_LT(deliver_more(), 50ms);
   b.restart();
-  b.open_sink(kSeekable);
+  b.open_sink(kAccepting);
   EXPECT_LT(deliver_more(), 250ms);
+}
+
+TEST_F(Lease, PlainRestartDoesNotWaitOutAnOldLeaseAgain) {
+  start_afresh();
+  b.host.lose_power();
+  b.restart();
+  b.open_sink(kAccepting);
+  bed.run_for(6s);
+  a.restart();
+  sender = &a.open_sender(b, kAccepting);
+  EXPECT_LT(deliver_more(), 50ms);
+}
+
+TEST_F(Lease, FreezeBeforeTheFirstPassCounts) {
+  const SendStream& sleeper = a.open_sender(b, kAccepting);
+  a.host.pause();
+  bed.run_for(5s);
+  b.open_sink(kAccepting);
+  a.host.resume();
+  bed.run_for(1s);
+  EXPECT_EQ(failure_of(sleeper), ErrorCode::fenced);
+  EXPECT_TRUE(sleeper.peer_details().may_have_no_successor);
 }
 
 TEST_F(Lease, SenderOnANewDiskDeliversWithinFourSecondsWhateverTheTimeout) {
   for (const Duration timeout : {Duration(500ms), Duration(30s), kForever}) {
     for (const bool receiver_reboots : {false, true}) {
-      const StreamOptions options{.durable = true, .timeout = timeout, .seekable = true};
+      const StreamOptions options{.durable = true, .timeout = timeout, .seekable = true, .accepts_new_peer = true};
       for (Machine* machine : {&a, &b, &other}) wipe(*machine);
       deliver_all(options);
       a.host.kill();
@@ -254,9 +277,9 @@ TEST_F(Lease, BothEndsOnNewDisksWaitSideBySide) {
     machine->host.lose_power();
     machine->restart();
   }
-  sender = &a.open_sender(b, kSeekable);
+  sender = &a.open_sender(b, kAccepting);
   bed.run_for(1s);
-  b.open_sink(kSeekable);
+  b.open_sink(kAccepting);
   EXPECT_LT(deliver_more(), 4s);
 }
 
@@ -267,7 +290,7 @@ TEST_F(Lease, EndThatWasNeverFrozenOutlastsAnyAbsenceOfItsPeer) {
     b.host.kill();
     bed.run_for(25s);
     restart_after(loss, b, backup);
-    b.open_sink(kSeekable);
+    b.open_sink(kAccepting);
     deliver_more();
   }
 }
@@ -283,7 +306,7 @@ TEST_F(Lease, PeerThatRestartsQuicklyVouchesForALongFreeze) {
       peer.host.kill();
       bed.run_for(downtime);
       peer.restart();
-      frozen == &a ? void(b.open_sink(kSeekable)) : void(sender = &a.open_sender(b, kSeekable));
+      frozen == &a ? void(b.open_sink(kAccepting)) : void(sender = &a.open_sender(b, kAccepting));
       bed.run_for(10s);
       frozen->host.resume();
       bed.run_for(1s);
@@ -301,7 +324,7 @@ TEST_F(Lease, PeerThatRestartsAgainAddsUpItsDowntimes) {
       b.host.kill();
       bed.run_for(downtime);
       b.restart();
-      b.open_sink(kSeekable);
+      b.open_sink(kAccepting);
     }
     a.host.resume();
     bed.run_for(1s);
@@ -321,7 +344,7 @@ TEST_F(Lease, TimeBeforeAFreezeIsNoDowntimeHoweverOftenThePeerRestarts) {
         peer.host.kill();
         bed.run_for(downtime);
         peer.restart();
-        frozen == &a ? void(b.open_sink(kSeekable)) : void(sender = &a.open_sender(b, kSeekable));
+        frozen == &a ? void(b.open_sink(kAccepting)) : void(sender = &a.open_sender(b, kAccepting));
         bed.run_for(5s);
       }
       frozen->host.resume();
@@ -338,7 +361,7 @@ TEST_F(Lease, WatchOfSeveralIncarnationsDoesNotHideASuccessorBetweenThem) {
       const auto restart = [&](int times) {
         for (int i = 0; i < times; ++i) {
           b.restart();
-          sink = &b.open_sink(kSeekable);
+          sink = &b.open_sink(kAccepting);
           bed.run_for(5s);
         }
       };
@@ -351,11 +374,11 @@ TEST_F(Lease, WatchOfSeveralIncarnationsDoesNotHideASuccessorBetweenThem) {
       a.host.pause();
       bed.filter = nullptr;
       const sim::SimulatedDisk::Files backup = b.host.disk().files();
-      sender = &other.open_sender(b, kSeekable);
+      sender = &other.open_sender(b, kAccepting);
       deliver_more();
       other.host.kill();
       replace_disk(b, backup);
-      sink = &b.open_sink(kSeekable);
+      sink = &b.open_sink(kAccepting);
       restart(restarts_after);
       a.host.resume();
       sleeper.send({messages[2]});
@@ -372,7 +395,7 @@ TEST_F(Lease, SuccessorWaitsIfOnlyTheApplicationsCursorTellsOfAHolder) {
   const Cursor place = sink->stream->committed();
   wipe(b);
   b.open_sink({.durable = true, .resume_from = place, .seekable = true});
-  sender = &other.open_sender(b, kSeekable);
+  sender = &other.open_sender(b, kAccepting);
   EXPECT_GT(deliver_more(), 3s);
 }
 
@@ -395,13 +418,13 @@ TEST_F(Lease, EndThatHasLapsedResumesWhenItIsReopened) {
   b.host.kill();
   bed.run_for(5s);
   b.restart();
-  b.open_sink(kSeekable);
+  b.open_sink(kAccepting);
   a.host.resume();
   bed.run_for(1s);
   ASSERT_EQ(failure_of(*sender), ErrorCode::fenced);
   EXPECT_THAT(sender->status().error->what(), testing::HasSubstr("reopen"));
   a.restart();
-  sender = &a.open_sender(b, kSeekable);
+  sender = &a.open_sender(b, kAccepting);
   EXPECT_LT(deliver_more(), 50ms);
 }
 
@@ -411,7 +434,7 @@ TEST_F(Lease, FreezeThatThePeerHasVouchedForIsNotHeldAgainstAnEndAfterARestore) 
     start_afresh();
     Machine& peer = jumper == &a ? b : a;
     const auto open_on = [&](const Machine& machine) {
-      &machine == &b ? void(b.open_sink(kSeekable)) : void(sender = &a.open_sender(b, kSeekable));
+      &machine == &b ? void(b.open_sink(kAccepting)) : void(sender = &a.open_sender(b, kAccepting));
       bed.run_for(1s);
     };
     const sim::SimulatedDisk::Files backup = peer.host.disk().files();

@@ -67,15 +67,18 @@ TEST_F(LongReplay, FindsADifferenceInTheLastByte) {
   EXPECT_EQ(sink->messages.size(), 1);
 }
 
-TEST_F(LongReplay, MayOutlastTheTimeoutOfASenderThatNeedsNoReceiver) {
+TEST_F(LongReplay, OfAFinishedStreamEndsOnlyWithItsReceiver) {
   deliver(true);
-  b.restart();
-  reopen();
-  sender->send({large});
-  sender->finish();
-  EXPECT_GE(count_passes(200ms), 8);
-  bed.run_for(5s);
-  EXPECT_EQ(sender->state(), StreamState::finished);
+  for (const bool has_receiver : {false, true}) {
+    a.restart();
+    b.restart();
+    if (has_receiver) b.open_sink(kDurable);
+    reopen();
+    sender->send({large});
+    sender->finish();
+    bed.run_for(5s);
+    EXPECT_EQ(sender->state(), has_receiver ? StreamState::finished : StreamState::failed);
+  }
 }
 
 }  // namespace

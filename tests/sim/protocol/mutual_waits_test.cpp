@@ -37,6 +37,34 @@ TEST_F(MutualWaits, QueueDoesNotGrowForASteadyReader) {
   }
 }
 
+TEST_F(MutualWaits, DurableSenderHasNoRoomWhileTooMuchIsUncommitted) {
+  ReceiveStream& receiver = b.open_receiver({kDurable});
+  SendStream& sender = a.open_sender(b, kDurable);
+  SendCalls calls(sender, kLimit, kLimit * 100, kLimit * 3);
+  Cursor last;
+  const auto step = [&] {
+    if (calls.is_ready_for(Bytes(1000))) calls.send(owned(1000));
+    while (const std::optional<Message> message = receiver.receive()) last = message->end;
+    return Bytes(sender.queued().bytes) > kLimit * 4;
+  };
+  EXPECT_EQ(bed.run_until(step, 3s), kForever);
+  sender.set_blocked(true);
+  receiver.set_blocked(true);
+  EXPECT_EQ(bed.run_until(step, 2s), kForever);
+  EXPECT_THAT(sender.status().stall_cause, testing::HasSubstr("waits for a commit"));
+  receiver.commit(last);
+  EXPECT_LT(bed.run_until(step), 100ms);
+}
+
+TEST_F(MutualWaits, EphemeralSenderKeepsNothingForACommit) {
+  ReceiveStream& receiver = b.open_receiver();
+  SendCalls calls(a.open_sender(b), kLimit, kLimit, Bytes(0));
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_NE(bed.run_until([&] { return receiver.receive(), calls.is_ready_for(Bytes(1000)); }), kForever);
+    calls.send(owned(1000));
+  }
+}
+
 /// A sender that flushes one message, and a receiver that has taken it.
 class Flushing : public MutualWaits {
  protected:

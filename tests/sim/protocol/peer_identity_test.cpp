@@ -27,9 +27,9 @@ class PeerIdentity : public testing::Test, protected TwoMachines {
     return *senders_.emplace_back(a.transport->open_sender(std::string("worker:7000"), name, {options}));
   }
   /// Returns a durable stream that is attached to `b`, and has sent nothing.
-  SendStream& attach() {
+  SendStream& attach(bool accepts_new_peer = true) {
     b.open_sink(kDurable);
-    SendStream& sender = open_by_name(kDurable);
+    SendStream& sender = open_by_name({.durable = true, .accepts_new_peer = accepts_new_peer});
     EXPECT_NE(bed.run_until([&] { return sender.state() == StreamState::flowing; }), kForever);
     return sender;
   }
@@ -48,6 +48,7 @@ class PeerIdentity : public testing::Test, protected TwoMachines {
 
 TEST_F(PeerIdentity, ANewSessionWaitsForTheNameEvenIfItsServerIsSlow) {
   SendStream& sender = attach();
+  bed.run_for(100ms);  // The next receiver must be able to prove that it is the later one.
   addresses_ = {c_.host.address()};
   lookup_time_ = 2s;
   b.restart();
@@ -79,6 +80,31 @@ TEST_F(PeerIdentity, ANewReceiverIsServedOnlyOnceTheNameServerAnswers) {
   b.host.disk().replace({});
   b.restart();
   EXPECT_NEAR(to_seconds(time_to_deliver(sender, b.open_sink(kDurable), 30s)), 20, 1);
+}
+
+TEST_F(PeerIdentity, AnEmptyWorkerAtTheOldAddressOfAStaleNameIsRefused) {
+  SendStream& sender = attach(false);
+  b.host.kill();
+  b.host.disk().replace({});
+  b.restart();
+  EXPECT_EQ(time_to_deliver(sender, b.open_sink(kDurable)), kForever);
+  EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
+}
+
+TEST_F(PeerIdentity, AStandbyThatTheNameListsTakesOverWhileTheLeaseRuns) {
+  addresses_.push_back(c_.host.address());
+  SendStream& sender = attach(false);
+  b.host.kill();
+  EXPECT_LT(time_to_deliver(sender, c_.open_sink(kDurable)), kSuccessorsWait + 2s);
+}
+
+TEST_F(PeerIdentity, AStandbyThatComesAfterTheLeaseIsRefused) {
+  addresses_.push_back(c_.host.address());
+  SendStream& sender = attach(false);
+  b.host.kill();
+  bed.run_for(kLease);
+  EXPECT_EQ(time_to_deliver(sender, c_.open_sink(kDurable)), kForever);
+  EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
 }
 
 class MovedWorker : public PeerIdentity {

@@ -60,7 +60,7 @@ TEST_F(Restart, WipedReceiverGetsNothingTwice) {
 }
 
 TEST_F(Restart, WipedSeekableReceiverIsRepaired) {
-  deliver_all(kSeekable);
+  deliver_all(kAccepting);
   wipe(b);
   sink = &b.open_sink(kSeekable);
   bed.run_for(1s);
@@ -73,7 +73,7 @@ TEST_F(Restart, WipedSeekableReceiverIsRepaired) {
 }
 
 TEST_F(Restart, RepairedMessagesAreAcknowledgedOnlyOnceCommittedAgain) {
-  deliver_all(kSeekable);
+  deliver_all(kAccepting);
   wipe(b);
   ReceiveStream& receiver = b.open_receiver({kSeekable});
   bed.run_for(1s);
@@ -119,15 +119,37 @@ TEST(EphemeralStreams, FinishAtBothEndsOnceDelivered) {
   }
 }
 
-TEST_F(Restart, FinishedEndsNeedNoPeer) {
-  deliver_all(kDurable);
-  sender->finish();
-  ASSERT_TRUE(finishes(*sender, *sink));
-  cut_both_ways();
-  a.restart();
-  b.restart();
+TEST_F(Restart, FinishedEndsFinishAgainOnlyIfTheyHearEachOther) {
+  deliver_and_finish(kDurable);
   const StreamOptions hasty{.durable = true, .timeout = 500ms};
-  EXPECT_TRUE(finishes(a.open_sender(b, hasty), b.open_sink(hasty)));
+  const auto run_again = [&] {
+    a.restart();
+    b.restart();
+    sender = &a.open_sender(b, hasty);
+    sink = &b.open_sink(hasty);
+    return finishes(*sender, *sink);
+  };
+  cut_both_ways();
+  EXPECT_FALSE(run_again());
+  for (const StreamStatus& status : {sender->status(), sink->stream->status()}) {
+    EXPECT_EQ(status.error.value().code(), ErrorCode::peer_silent);
+    EXPECT_THAT(status.error.value().what(), testing::HasSubstr("An earlier run had finished"));
+  }
+  bed.filter = nullptr;
+  EXPECT_TRUE(run_again());
+}
+
+TEST_F(Restart, FinishedReceiverFailsIfItsNextSenderHasOtherBytes) {
+  deliver_and_finish(kDurable);
+  wipe(a);
+  b.restart();
+  sink = &b.open_sink(kDurable);
+  bed.run_for(10s);
+  sender = &a.open_sender(b, kDurable);
+  sender->send({messages[2]});
+  sender->finish();
+  bed.run_for(1s);
+  EXPECT_EQ(failure_of(*sink->stream), ErrorCode::diverged);
 }
 
 TEST_F(Restart, FinishedReceiverSavesAnEpochBeforeItNamesItUnlessItsDiskHangs) {
@@ -142,6 +164,17 @@ TEST_F(Restart, FinishedReceiverSavesAnEpochBeforeItNamesItUnlessItsDiskHangs) {
   bed.run_for(500ms);
   EXPECT_EQ(sender->state(), StreamState::opening);
   EXPECT_TRUE(finishes(*sender, *sink));
+}
+
+TEST_F(Restart, OfTheTimeoutPutsOffOnlyTheFailure) {
+  deliver_all({.durable = true, .timeout = 2s});
+  cut_both_ways();
+  for (int step = 0; step < 50; ++step) {
+    bed.run_for(100ms);
+    sender->restart_timeout();
+  }
+  EXPECT_EQ(sender->state(), StreamState::stalled);
+  EXPECT_NEAR(to_seconds(bed.run_until([&] { return failure_of(*sender) == ErrorCode::peer_silent; })), 2, 0.01);
 }
 
 TEST_F(Restart, FullDiskFailsOnlyItsOwnEnd) {

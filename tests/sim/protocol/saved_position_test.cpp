@@ -21,32 +21,17 @@ class SavedEnd : public DeliveredStream {
   }
 };
 
-TEST_F(SavedEnd, CountsOnlyAfterTheWholeTimeoutAndWithAWarning) {
-  dynamic_cast<Core&>(*a.transport).start_events({.hook = [](const LogEvent&) {}});
+TEST_F(SavedEnd, IsNoProofWithoutAReceiver) {
   sender = &a.open_sender(b, kHasty);
-  EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->state() == StreamState::finished; })), 3, 0.01);
-  EXPECT_THAT(a.transport->events(0), testing::Contains(testing::Field(&LogEvent::level, LogLevel::warning)));
-}
-
-TEST_F(SavedEnd, CountsForStepsThatAreRepeatedOverSeveralTimeouts) {
-  sender = &a.open_sender(b, kFromTheStart);
-  for (const std::vector<std::byte>& message : messages) {
-    sender->send({message});
-    bed.run_for(2900ms);
-    EXPECT_EQ(sender->acknowledged(), Cursor{});
-  }
-  sender->finish();
-  EXPECT_LT(bed.run_until([&] { return sender->state() == StreamState::finished; }), 10ms);
-  bed.run_for(1s);
-  EXPECT_TRUE(sender->acknowledged().ended);
+  EXPECT_NEAR(to_seconds(bed.run_until([&] { return failure_of(*sender) == ErrorCode::peer_silent; })), 3, 0.01);
 }
 
 TEST_F(SavedEnd, AcknowledgesNoStepThatDiffers) {
   sender = &a.open_sender(b, kFromTheStart);
   sender->send({messages[0]});
-  bed.run_for(2s);
+  bed.run_for(1s);
   sender->send({messages[1]});
-  bed.run_for(2s);
+  bed.run_for(1s);
   sender->send({messages[3]});
   bed.run_for(10s);
   EXPECT_EQ(sender->state(), StreamState::failed);
@@ -56,18 +41,22 @@ TEST_F(SavedEnd, AcknowledgesNoStepThatDiffers) {
 TEST_F(SavedEnd, AcknowledgesNoMoreStepsOnceAReceiverHasLostThem) {
   sender = &a.open_sender(b, kFromTheStart);
   sender->send({messages[0]});
-  bed.run_for(2s);
+  bed.run_for(1s);
   sender->send({messages[1]});
-  bed.run_for(2s);
+  bed.run_for(1s);
   b.open_sink(kDurable);
   bed.run_for(1s);
   EXPECT_EQ(failure_of(*sender), ErrorCode::history_lost);
   EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
-TEST_F(SavedEnd, CountsInTheEndIfThereIsNoTimeout) {
-  sender = &a.open_sender(b, {.durable = true, .timeout = kForever});
-  EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->state() == StreamState::finished; }, 20s)), 10.5, 0.5);
+TEST_F(SavedEnd, LeavesASenderWithoutATimeoutWaitingForItsReceiver) {
+  sender = &a.open_sender(b, {.durable = true, .timeout = kForever, .seekable = true});
+  bed.run_for(60s);
+  EXPECT_EQ(sender->state(), StreamState::opening);
+  b.open_sink(kHasty);
+  bed.run_for(2s);
+  EXPECT_EQ(sender->seek_request(), Cursor{});
 }
 
 TEST_F(SavedEnd, IsNoProofForAnotherReceiver) {
@@ -120,8 +109,8 @@ TEST_F(SavedEnd, AcknowledgesNoBufferThatMayYetBeSent) {
   sender->finish();
   bed.run_for(2s);
   EXPECT_EQ(sender->acknowledged(), Cursor{});
-  bed.run_for(2s);
-  EXPECT_TRUE(sender->acknowledged().ended);
+  expect_no_success();
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
   EXPECT_EQ(owner.use_count(), 1);
 }
 
@@ -156,36 +145,21 @@ class LongSavedEnd : public DeliveredStream, public testing::WithParamInterface<
   void send_slowly() {
     for (size_t count = 1; count <= 10; ++count) {
       send_until(count);
-      bed.run_for(1s);
+      bed.run_for(200ms);
     }
     ASSERT_EQ(failure_of(*sender), std::nullopt);
-  }
-  void expect_that_the_rest_finishes() {
-    send_until(kCount);
-    ASSERT_EQ(failure_of(*sender), std::nullopt);
-    sender->finish();
-    bed.run_for(4s);
-    EXPECT_EQ(sender->state(), StreamState::finished);
   }
 };
 
 INSTANTIATE_TEST_SUITE_P(, LongSavedEnd, testing::Values(Gap::before_its_history, Gap::left_by_a_seek));
 
-TEST_P(LongSavedEnd, CountsThoughTheSenderIsSlowToReachItsHistory) {
+TEST_P(LongSavedEnd, IsNoProofThoughAllItsMessagesAreRepeated) {
   send_slowly();
-  expect_that_the_rest_finishes();
-}
-
-TEST_P(LongSavedEnd, MakesRoomForASenderWhoseQueueIsFullShortOfItsHistory) {
-  send_until(10);
-  sender->set_blocked(true);
-  EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->handed_over() == 10; })), 3, 0.01);
-  sender->set_blocked(false);
-  bed.run_for(1s);
-  send_until(20);
-  EXPECT_EQ(sender->handed_over(), 20);
+  send_until(kCount);
+  sender->finish();
+  bed.run_for(4s);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::peer_silent);
   EXPECT_EQ(sender->acknowledged(), Cursor{});
-  expect_that_the_rest_finishes();
 }
 
 TEST_P(LongSavedEnd, VouchesForNoChangeShortOfItsHistory) {
@@ -211,21 +185,15 @@ TEST_P(LongSavedEnd, IsNoProofOnceALateReceiverHasLostIt) {
   wipe(b);
   b.open_sink(kHasty);
   bed.run_for(1s);
+  sender->seek(sender->seek_request().value());  // This proves its source.
   EXPECT_EQ(sender->seek_request(), Cursor{});
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
 TEST_P(LongSavedEnd, DoesNotKeepASenderThatStopsShortOfItsHistoryFromFailing) {
   bed.run_for(1s);
   sender->send({kRecord});
   EXPECT_LT(bed.run_until([&] { return failure_of(*sender) == ErrorCode::peer_silent; }), 3100ms);
-}
-
-TEST_P(LongSavedEnd, MakesRoomForASenderThatPolls) {
-  send_until(10);
-  sender->note_full_queue(false);
-  EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->handed_over() == 10; })), 3, 0.01);
-  bed.run_for(1s);
-  expect_that_the_rest_finishes();
 }
 
 class SavedPosition : public DeliveredStream {
@@ -239,7 +207,7 @@ class SavedPosition : public DeliveredStream {
 };
 
 TEST_F(SavedPosition, IsNotShownOnceItIsKnownToBeLost) {
-  for (const StreamOptions& options : {kDurable, kSeekable}) {
+  for (const StreamOptions& options : {kDurable, kSeekable, kAccepting}) {
     wipe(a);
     wipe(b);
     deliver_all(options);
@@ -281,7 +249,7 @@ TEST_F(SavedPosition, AtTheEndIsNoProofAfterAReportedLossUntilTheReceiverHasItAg
   a.host.lose_power();
   EXPECT_FALSE(finishes_in_a_rerun(false));
   EXPECT_TRUE(finishes_in_a_rerun(true));
-  EXPECT_TRUE(finishes_in_a_rerun(false));
+  EXPECT_FALSE(finishes_in_a_rerun(false));
 }
 
 TEST_F(SavedPosition, OfTheApplicationIsNotSoughtBackFromUnlessBothEndsAgree) {
@@ -345,7 +313,7 @@ TEST_F(SavedPosition, ChecksARepairThatIsLongerThanItsHistory) {
     wipe(b);
     constexpr uint64_t kCount = 10'000;
     b.open_sink(kSeekable);
-    sender = &a.open_sender(b, kSeekable);
+    sender = &a.open_sender(b, kAccepting);
     for (uint64_t i = 0; i < kCount; ++i) sender->send({messages[0]});
     bed.run_for(1s);
     seek_back_to_the_start();
@@ -361,7 +329,7 @@ TEST_F(SavedPosition, ChecksARepairThatIsLongerThanItsHistory) {
 
 TEST_F(SavedPosition, IsAskedOfASenderThatFlushesBeforeItsHistoryBegins) {
   b.open_sink(kSeekable);
-  sender = &a.open_sender(b, kSeekable);
+  sender = &a.open_sender(b, kAccepting);
   for (int i = 0; i < 10'000; ++i) sender->send({messages[0]});
   bed.run_for(1s);
   const Cursor delivered = sender->acknowledged();
@@ -382,7 +350,7 @@ TEST_F(SavedPosition, IsAskedOfASenderThatFlushesBeforeItsHistoryBegins) {
 TEST_F(SavedPosition, IsAskedForAlthoughTheSenderHasSoughtBefore) {
   deliver_all(kSeekable);
   wipe(a);
-  sender = &a.open_sender(b, kSeekable);
+  sender = &a.open_sender(b, kAccepting);
   bed.run_for(100ms);
   sender->seek(sender->seek_request().value());
   for (int i = 0; i < 10'000; ++i) sender->send({messages[0]});

@@ -22,8 +22,8 @@ class Succession : public DeliveredStream {
     sender = &other.open_sender(b, options);
     bed.run_for(1s);
   }
-  void open_two_senders_and_pause_both() {
-    open_two_senders(kDurable);
+  void open_two_senders_and_pause_both(const StreamOptions& options = kDurable) {
+    open_two_senders(options);
     other.host.pause();
   }
   /// The receiver's host stays down.
@@ -36,7 +36,7 @@ class Succession : public DeliveredStream {
   void deliver_to_a_stand_in_for(Duration time) {
     move_address(b, other);
     other.open_sink(kSeekable);
-    sender = &a.open_sender(b, kSeekable);
+    sender = &a.open_sender(b, kAccepting);
     send_all(*sender);
     bed.run_for(time);
     bed.filter = nullptr;
@@ -150,7 +150,7 @@ TEST_F(Succession, SenderThatWakesYieldsToAHolderThatARestoredReceiverHasForgott
   sleeper = &a.open_sender(b, kDurable);
   bed.run_for(100ms);
   a.host.pause();
-  sender = &other.open_sender(b, kDurable);
+  sender = &other.open_sender(b, kAccepting);
   bed.run_for(1s);
   cut_off(other);
   replace_disk(b, backup);
@@ -243,7 +243,7 @@ TEST_F(Succession, PausedSuccessorIsAdmittedByARebootedReceiverOnlyWithinItsLeas
 // Nothing that the receiver has tells it of the successor.
 TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayAfterARestore) {
   const sim::SimulatedDisk::Files backup = b.host.disk().files();
-  open_two_senders_and_pause_both();
+  open_two_senders_and_pause_both(kAccepting);
   replace_disk(b, backup);
   expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
 }
@@ -337,21 +337,107 @@ TEST_F(Succession, FinishedReceiverThatWakesKeepsNoTwoSendersWaitingForEver) {
   for (const SendStream* each : senders) EXPECT_NE(each->state(), StreamState::opening);
 }
 
-TEST_F(Succession, StandbyThatIsOlderTakesOverOnlyOnceTheHolderHasLongBeenSilent) {
-  b.open_sink(kSeekable);
+TEST_F(Succession, StandbyThatIsOlderTakesOverOnlyOnceItIsReopened) {
+  const Sink& standby = b.open_sink(kSeekable);
   bed.run_for(1s);
   deliver_to_a_stand_in_for(100ms);
-  EXPECT_NEAR(to_seconds(bed.run_until([&] { return sender->seek_request().has_value(); }, 30s)), 15, 0.5);
+  EXPECT_EQ(bed.run_until([&] { return sender->seek_request().has_value(); }, 20s), kForever);
+  ASSERT_EQ(failure_of(*standby.stream), ErrorCode::fenced);
+  EXPECT_THAT(standby.stream->status().error->what(), testing::HasSubstr("reopen"));
+  b.restart();
+  b.open_sink(kSeekable);
+  EXPECT_LT(bed.run_until([&] { return sender->seek_request().has_value(); }), 1s);
 }
 
-TEST_F(Succession, StandbyTakesOverThoughTwoSendersKeepItBusy) {
+TEST_F(Succession, OlderSenderNeverReplacesASuccessorThatIsPaused) {
+  sink = &b.open_sink(kDurable);
+  cut_off(a);
+  sleeper = &a.open_sender(b, kDurable);
+  bed.run_for(1s);
+  sender = &other.open_sender(b, kDurable);
+  bed.run_for(100ms);
+  bed.filter = nullptr;
+  other.host.pause();
+  bed.run_for(25s);
+  other.host.resume();
+  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
+  expect_that_the_successor_finishes();
+}
+
+TEST_F(Succession, OlderSenderDoesNotSeemYoungerOnASlowPath) {
+  std::deque<std::tuple<Time, sim::Datagram, std::vector<std::byte>>> delayed;
+  bed.filter = [&](const sim::Datagram& packet) {
+    if (packet.from != a.host.id()) return true;
+    delayed.emplace_back(bed.now() + 600ms, packet, std::vector(packet.bytes.begin(), packet.bytes.end()));
+    return false;
+  };
+  sink = &b.open_sink(kDurable);
+  sleeper = &a.open_sender(b, kDurable);
+  bed.run_for(300ms);
+  sender = &other.open_sender(b, kDurable);
+  const auto pass_on = [&] {
+    for (; !delayed.empty() && get<Time>(delayed[0]) <= bed.now(); delayed.pop_front())
+      bed.inject(get<1>(delayed[0]), get<2>(delayed[0]));
+    return sleeper->state() != StreamState::opening;
+  };
+  bed.run_until(pass_on, 25s);
+  bed.filter = nullptr;
+  ASSERT_EQ(failure_of(*sleeper), ErrorCode::fenced);
+  expect_that_the_successor_finishes();
+}
+
+TEST_F(Succession, OlderSenderNeverReplacesAHolderThatARebootedReceiverCannotDate) {
+  cut_off(a);
+  sleeper = &a.open_sender(b, kDurable);
+  bed.run_for(1s);
+  b.open_sink(kDurable);
+  sender = &other.open_sender(b, kDurable);
+  bed.run_for(100ms);
+  cut_off(other);
+  reboot(b);
+  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
+}
+
+// The successor cannot go on, since the receiver has forgotten it. Its age must still keep the predecessor out.
+TEST_F(Succession, SuccessorThatIsRefusedKeepsItsPredecessorOut) {
+  deliver_all(kSeekable);
+  sleeper = sender;
+  cut_off(a);
+  const sim::SimulatedDisk::Files backup = b.host.disk().files();
+  sender = &other.open_sender(b, kSeekable);
+  bed.run_for(5s);
+  b.host.kill();
+  bed.run_for(5s);
+  replace_disk(b, backup);
   b.open_sink(kSeekable);
   bed.run_for(1s);
-  deliver_to_a_stand_in_for(100ms);
-  a.restart();
-  const std::array senders{&a.open_sender(b, kSeekable), &clone(a).open_sender(b, kSeekable)};
-  const auto has_answer = [](const SendStream* each) { return each->seek_request().has_value(); };
-  EXPECT_LT(bed.run_until([&] { return std::ranges::any_of(senders, has_answer); }, 60s), 16s);
+  bed.filter = nullptr;
+  bed.run_for(1s);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::fenced);
+  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
+}
+
+TEST_F(Succession, EndThatHasAttachedGoesOnWithAnEmptyPeerOnlyOnceItIsReopened) {
+  for (Machine* wiped : {&a, &b}) {
+    for (Machine* machine : {&a, &b}) wipe(*machine);
+    deliver_all(kSeekable);
+    const Stream& survivor = wiped == &a ? static_cast<Stream&>(*sink->stream) : *sender;
+    const auto open_on = [&](Machine& machine) {
+      machine.restart();
+      &machine == &a ? void(sender = &a.open_sender(b, kSeekable)) : void(sink = &b.open_sink(kSeekable));
+      bed.run_for(5s);
+    };
+    wipe(*wiped);
+    bed.run_for(kLease);
+    open_on(*wiped);
+    ASSERT_EQ(failure_of(survivor), ErrorCode::fenced);
+    EXPECT_THAT(survivor.status().error->what(), testing::HasSubstr("reopen"));
+    open_on(wiped == &a ? b : a);
+    sender->seek(sender->seek_request().value());
+    if (wiped == &b) send_all(*sender);
+    sender->finish();
+    EXPECT_TRUE(finishes(*sender, *sink));
+  }
 }
 
 TEST_F(Succession, StandbyDoesNotSeemYoungerForAnOfferThatWaitedAtAPausedReceiver) {
@@ -394,7 +480,7 @@ TEST_F(Succession, StateFromAnotherHistoryFencesNobody) {
     wipe(a);
     wipe(b);
     sink = &b.open_sink(kDurable);
-    sender = &a.open_sender(b, kDurable);
+    sender = &a.open_sender(b, kAccepting);
     bed.run_for(100ms);
     replace_disk(*restored, backup);
     restored == &a ? void(sender = &a.open_sender(b, kDurable)) : void(sink = &b.open_sink(kDurable));

@@ -8,6 +8,7 @@ namespace taketurns {
 
 inline const StreamOptions kDurable{.durable = true};
 inline const StreamOptions kSeekable{.durable = true, .seekable = true};
+inline const StreamOptions kAccepting{.durable = true, .seekable = true, .accepts_new_peer = true};
 
 struct TwoMachines {
   void send_all(SendStream& stream) const {

@@ -1,4 +1,4 @@
-// Streams whose state files were written by earlier releases: format 1 by `send` and `recv`, and format 2 by
+// Streams whose state files were written by earlier releases: format 1 by `send` and `recv`, and formats 2 and 3 by
 // old-state/write.py.
 #include <fstream>
 
@@ -140,12 +140,12 @@ TEST_P(Upgrade, NeverFinishesAloneForBytesThatAreRepeated) {
   EXPECT_EQ(failure_of(*sender), ErrorCode::peer_silent);
 }
 
-TEST_P(Upgrade, FinishesAloneOnlyIfItHadFinished) {
+TEST_P(Upgrade, NeverFinishesAlone) {
   restore(a, "sender");
   sender = &a.open_sender(b, {.durable = true, .timeout = 1s}, "file");
   send_rest();
   bed.run_for(2s);
-  EXPECT_EQ(sender->state(), had_finished() ? StreamState::finished : StreamState::failed);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::peer_silent);
 }
 
 TEST_P(Upgrade, OldStateAtOneEndDoesNotSpoilTheOthersNewState) {
@@ -165,9 +165,26 @@ TEST_P(Upgrade, OldStateAtOneEndDoesNotSpoilTheOthersNewState) {
   }
 }
 
-TEST_P(Upgrade, RepairsAnEmptyReceiver) {
+TEST_P(Upgrade, RefusesARepairThatItCannotCheck) {
+  for (const std::optional<Cursor> start : {std::optional<Cursor>(), std::optional(Cursor{})}) {
+    restore(a, "sender");
+    for (int run = 0; run < 2; ++run) {  // The second reads what the first has migrated.
+      open({.durable = true, .resume_from = start, .seekable = true}, kSeekable);
+      bed.run_for(100ms);
+      EXPECT_EQ(failure_of(*sender), ErrorCode::history_lost);
+      EXPECT_THAT(sink->messages, testing::IsEmpty());
+      for (Machine* machine : {&a, &b}) machine->restart();
+    }
+  }
+}
+
+TEST_P(Upgrade, RepairsAnEmptyReceiverIfTheApplicationChecksItsSource) {
   restore(a, "sender");
-  open(kSeekable, kSeekable);
+  sink = &b.open_sink(kSeekable, "file");
+  SenderOptions options{kSeekable};
+  options.checks_source = true;
+  const std::unique_ptr<SendStream> stream = a.transport->open_sender(b.host.address(), "file", options);
+  sender = stream.get();
   bed.run_for(100ms);
   sender->seek({});
   send_rest();
@@ -193,15 +210,15 @@ INSTANTIATE_TEST_SUITE_P(Releases, Upgrade,
                                          "1d80f44-finished", "1d80f44-then-4e64cbff-unfinished"));
 
 /// The stream began with the fingerprint, so it loses nothing.
-class UpgradeFromFormat2 : public Upgrade {};
+class UpgradeWithFingerprint : public Upgrade {};
 
-TEST_P(UpgradeFromFormat2, Resumes) {
+TEST_P(UpgradeWithFingerprint, Resumes) {
   restore_both();
   open(kDurable, kDurable);
   expect_whole(had_finished() ? 0 : 1, end_after({}));
 }
 
-TEST_P(UpgradeFromFormat2, AcknowledgesEachStepThatIsRepeated) {
+TEST_P(UpgradeWithFingerprint, AcknowledgesEachStepThatIsRepeated) {
   restore_both();
   for (int run = 0; run < 2; ++run) {  // The second reads what the first has migrated.
     for (Machine* machine : {&a, &b}) machine->restart();
@@ -214,15 +231,17 @@ TEST_P(UpgradeFromFormat2, AcknowledgesEachStepThatIsRepeated) {
   }
 }
 
-TEST_P(UpgradeFromFormat2, RefusesOtherBytes) {
+TEST_P(UpgradeWithFingerprint, RefusesOtherBytes) {
   restore(b, "receiver");
   source[0] ^= std::byte{1};
-  open(kDurable, kDurable);
+  open(kDurable, {.durable = true, .accepts_new_peer = true});
   EXPECT_NE(bed.run_until([&] { return failure_of(*sender) == ErrorCode::diverged; }), kForever);
   EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, UpgradeFromFormat2, testing::Values("4e64cbff-unfinished", "4e64cbff-finished"));
+INSTANTIATE_TEST_SUITE_P(Releases, UpgradeWithFingerprint,
+                         testing::Values("4e64cbff-unfinished", "4e64cbff-finished", "9a5212b5-unfinished",
+                                         "9a5212b5-finished"));
 
 }  // namespace
 }  // namespace taketurns

@@ -203,11 +203,17 @@ TEST_F(UpgradedDigest, SenderAloneKeepsAChangedRecordOutOfARepair) {
   EXPECT_LE(sink->messages.size(), changed);
 }
 
-TEST_F(UpgradedDigest, RepairOfAnEmptyReceiverLeavesNoCrc) {
-  upgrade_and_deliver(8, kSeekable);
+TEST_F(UpgradedDigest, EmptyReceiverIsRepairedOnlyOnceTheSendersStateIsRemoved) {
+  upgrade_and_deliver(8, kAccepting);
+  changed = 1;
   wipe(b);
   sink = &b.open_sink(kSeekable);
-  bed.run_for(1s);
+  send_until(8);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::history_lost);
+  EXPECT_THAT(sink->messages, testing::IsEmpty());
+  wipe(a);
+  restart_receiver(kSeekable);
+  reopen_sender(b, kSeekable, std::nullopt);
   send_until(8);
   EXPECT_EQ(sender->acknowledged(), own_cursor(8));
   EXPECT_EQ(sender->peer_details().crc_bytes, 0);
@@ -240,13 +246,13 @@ TEST_F(UpgradedDigest, ProgramFollowsEachCursor) {
   bed.run_for(100ms);
 }
 
-TEST_F(UpgradedDigest, SenderServesAnOldAndANewReceiverInTurn) {
+TEST_F(UpgradedDigest, SenderWithoutStateServesAnOldAndANewReceiverInTurn) {
   Machine& other = bed.add_machine();
   upgrade_and_deliver(4, kSeekable);
-  wipe(a);
   uint64_t count = 4;
   for (const std::optional<Cursor> start : {std::optional<Cursor>(), std::optional(Cursor{})}) {
     for (Machine* receiver : {&other, &b}) {
+      wipe(a);
       receiver->restart();
       receiver->open_sink(kSeekable);
       reopen_sender(*receiver, kSeekable, start);
@@ -263,7 +269,7 @@ TEST_F(UpgradedDigest, NoRecordFromBeforeTheUpgradeIsAcknowledgedAgain) {
     changed = UINT64_MAX;
     wipe(a);
     wipe(b);
-    const StreamOptions options = variant & 1 ? kSeekable : kDurable;
+    const StreamOptions options{.durable = true, .seekable = (variant & 1) != 0, .accepts_new_peer = true};
     upgrade_and_deliver(4, options);
     if (variant & 2) wipe(a);
     if (variant & 4) changed = 1;
@@ -478,7 +484,7 @@ TEST_F(UpgradedDigest, SendersCrcResumesAStreamThatWasBegunAgainWithTheFingerpri
   EXPECT_EQ(sender->acknowledged(), own_cursor(8));
 }
 
-TEST_F(UpgradedDigest, SeekToARequestThatARestoredReceiverHasReplacedLeadsToTheNewOne) {
+TEST_F(UpgradedDigest, ReceiverThatIsRestoredToBeforeItsConversionIsNotRepaired) {
   for (const bool is_changed : {false, true}) {
     changed = UINT64_MAX;
     wipe(a);
@@ -489,7 +495,7 @@ TEST_F(UpgradedDigest, SeekToARequestThatARestoredReceiverHasReplacedLeadsToTheN
     restart_receiver({.durable = true, .resume_from = converted, .seekable = true});
     reopen_sender(b, kSeekable, crc_at(4));
     send_until(6);
-    reopen_sender(b, kSeekable, crc_at(4));
+    reopen_sender(b, kAccepting, crc_at(4));
     bed.run_for(100ms);
     ASSERT_EQ(sender->seek_request(), own_cursor(6));
     replace_disk(b, backup);
@@ -497,14 +503,9 @@ TEST_F(UpgradedDigest, SeekToARequestThatARestoredReceiverHasReplacedLeadsToTheN
     bed.run_for(1s);
     if (is_changed) changed = 5;
     sender->seek(own_cursor(6));
-    ASSERT_EQ(failure_of(*sender), is_changed ? std::optional(ErrorCode::diverged) : std::nullopt);
-    if (is_changed) continue;
-    ASSERT_EQ(sender->seek_request(), continued(4));
+    EXPECT_EQ(failure_of(*sender), is_changed ? ErrorCode::diverged : ErrorCode::history_lost);
     EXPECT_EQ(sender->acknowledged(), Cursor{});
-    sender->seek(continued(4));
-    send_until(8);
-    EXPECT_EQ(sender->acknowledged(), continued(8));
-    EXPECT_EQ(sink->messages.size(), 4);
+    EXPECT_THAT(sink->messages, testing::IsEmpty());
   }
 }
 

@@ -334,7 +334,7 @@ TEST_F(Waits, BehindAReceiverThatHasForgottenTheStepStallAndFailOnlyAFlush) {
 class SeekRequest : public Waits {
  protected:
   static StreamOptions seekable(std::optional<Cursor> start = {}) {
-    return {.durable = true, .timeout = 2s, .resume_from = start, .seekable = true};
+    return {.durable = true, .timeout = 2s, .resume_from = start, .seekable = true, .accepts_new_peer = true};
   }
 
   SeekRequest() {

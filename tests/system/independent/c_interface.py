@@ -49,6 +49,8 @@ StreamOptions = struct(
     posted_only=c_bool,
     window=c_uint64,
     max_message=c_uint64,
+    accepts_new_peer=c_bool,
+    uncommitted_limit=c_uint64,
 )
 GroupOptions = struct(
     rank=c_int, size=c_int, members=POINTER(c_char_p), name=c_char_p, timeout=c_double, silence=c_double

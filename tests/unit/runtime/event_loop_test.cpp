@@ -33,6 +33,18 @@ TEST(EventLoop, RunsWhatOtherThreadsPostInOrder) {
   EXPECT_EQ(count, 10'000);
 }
 
+TEST(EventLoop, TimeWithoutAPassCountsTowardNoTimeout) {
+  EventLoop loop(local_options());
+  Transport& transport = loop.transport();
+  const Time before = transport.now();
+  std::this_thread::sleep_for(600ms);
+  EXPECT_GE(transport.now() - before, 600ms);
+  const std::unique_ptr<ReceiveStream> receiver = transport.open_receiver("s", {{.timeout = 500ms}});
+  for (int step = 0; step < 6; ++step, std::this_thread::sleep_for(100ms)) EXPECT_FALSE(receiver->has_message());
+  loop.poll();
+  EXPECT_EQ(receiver->state(), StreamState::opening);
+}
+
 TEST(EventLoop, ReachesItselfAtTheWildcardAddress) {
   EventLoop loop(local_options());
   Transport& transport = loop.transport();

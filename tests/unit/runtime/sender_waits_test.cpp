@@ -42,7 +42,7 @@ class SenderWaits : public EndpointPair {
 
   void TearDown() override { left_.close(); }
 
-  const StreamOptions seekable_{.durable = true, .seekable = true};
+  const StreamOptions seekable_{.durable = true, .seekable = true, .accepts_new_peer = true};
   const ByteVector message_ = random_bytes(1000);
   const Address address_ = right_.address();
   std::optional<Sender> sender_;
@@ -103,7 +103,7 @@ TEST_F(SenderWaits, FlushIgnoresLaterMessages) {
   EXPECT_TRUE(flushed.get());
 }
 
-TEST_F(SenderWaits, FinishSucceedsAtItsDeadlineWithoutAConfirmation) {
+TEST_F(SenderWaits, FinishOutlastsItsDeadlineUntilTheReceiverHasHeard) {
   EventLoop loop(options_for("loop"));
   Sender sender = left_.open_sender(loop.address(), "other", {{.durable = true, .timeout = 1h}});
   const std::unique_ptr<ReceiveStream> receiver = loop.transport().open_receiver("other", {{.durable = true}});
@@ -113,8 +113,10 @@ TEST_F(SenderWaits, FinishSucceedsAtItsDeadlineWithoutAConfirmation) {
   while (!receiver->committed().ended) loop.poll();
   loop.poll();  // This is the receiver's last pass.
   while (!sender.acknowledged().ended) std::this_thread::sleep_for(1ms);
-  EXPECT_TRUE(sender.finish(3s));
-  EXPECT_EQ(sender.status().state, StreamState::finished);
+  EXPECT_THROW(sender.finish(2s), Error);
+  while (receiver->state() != StreamState::finished) loop.poll();
+  loop.poll();
+  EXPECT_TRUE(sender.finish(kPatient));
 }
 
 TEST_F(SenderWaits, ReadyWatchIsNoFlush) {

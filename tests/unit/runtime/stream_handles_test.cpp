@@ -249,7 +249,7 @@ TEST_F(StreamHandles, ResumeAfterTheReceiverRestarts) {
 }
 
 TEST_F(StreamHandles, SeekToAReceiverThatLostItsDisk) {
-  const StreamOptions options{.durable = true, .seekable = true};
+  const StreamOptions options{.durable = true, .seekable = true, .accepts_new_peer = true};
   open(options);
   sender_->send(random_bytes(1000, 0), kPatient);
   receiver_->commit(expect_message(random_bytes(1000, 0)), kPatient);

@@ -280,7 +280,8 @@ void Application::open() {
                                     .timeout = end.timeout,
                                     .resume_from = end.saves_cursor ? std::optional(setup_.saved_cursor) : std::nullopt,
                                     .seekable = end.seekable,
-                                    .on_change = [this] { step(); }});
+                                    .on_change = [this] { step(); },
+                                    .accepts_new_peer = end.accepts_new_peer});
   setup_.findings.trace("{} opens at {}", incarnation_->label, describe(start));
   setup_.stream.delivery.on_opened(*incarnation_, start);
   if (role_ == kSender) incarnation_->acknowledged = open_end().acknowledged();
@@ -363,9 +364,18 @@ void Application::observe() {
   if (seen.is_over()) on_over();
   if (!status.error) return;
   setup_.stream.failure.on_failed(seen, *status.error);
-  if (status.error->code() == ErrorCode::fenced || setup_.random.chance(0.3)) return;
+  if (status.error->code() == ErrorCode::fenced) return reopen_if_latest();
+  if (setup_.random.chance(0.3)) return;
   setup_.transport.call_at(setup_.transport.now() + setup_.random.up_to(200ms), [this, failed = incarnation_] {
     if (setup_.faults_are_on && !setup_.is_superseded && incarnation_ == failed) open();
+  });
+}
+
+// Each of the two ends may have to prove once that it is later than the other's last peer.
+void Application::reopen_if_latest() {
+  if (std::exchange(was_fenced_, true)) return;
+  setup_.transport.call_at(setup_.transport.now(), [this, failed = incarnation_] {
+    if (!setup_.is_superseded && incarnation_ == failed) open();
   });
 }
 

@@ -68,10 +68,12 @@ class Application {
   void close();
   void step();
   void observe();
+  void reopen_if_latest();
 
   Role role_;
   Duration longest_think_{};
   int delays_left_ = 0;
+  bool was_fenced_ = false;
   Time thinking_until_{};
 };
 

@@ -18,10 +18,10 @@ bool DeliveryChecker::lies_in(const Source& source, const Cursor& place) const {
   return source.passes_through(with_digest, stream_.varies_boundaries);
 }
 
-// A sender that had saved the end finishes alone if it is given the same bytes, however its messages part them.
+// A sender that had saved the end need only be given the same bytes, however its messages part them.
 bool DeliveryChecker::is_own(const Incarnation& sender, const Cursor& place) const {
-  const bool finishes_alone = place.ended && place == sender.start;
-  return finishes_alone ? sender.source->own_form_of(place) == place : lies_in(*sender.source, place);
+  const bool had_ended = place.ended && place == sender.start;
+  return had_ended ? sender.source->own_form_of(place) == place : lies_in(*sender.source, place);
 }
 
 bool DeliveryChecker::is_remembered() const {
@@ -34,7 +34,6 @@ void DeliveryChecker::on_opened(Incarnation& end, const Cursor& start) {
   };
   const auto& [sender, receiver] = stream_.ends;
   end.start = end.handed_over = end.acknowledged = start;
-  end.acknowledged_before = sender.acknowledged.messages;
   if (!stream_.durable) return require(start == Cursor{}, "an ephemeral stream starts at nothing");
   require((end.role == kSender ? committed_ends_ : commits_asked_).contains(key(start)),
           "a stream resumes at a place that was committed");
@@ -99,10 +98,14 @@ void DeliveryChecker::on_received(Incarnation& receiver, const Message& message)
   require(
       !before.ended && message.end.messages == before.messages + 1 && message.end.bytes == before.bytes + bytes.size(),
       "messages come in order");
-  require(!is_remembered() || message.end.messages > receiver.acknowledged_before,
+  require(!is_remembered() || message.end.messages > stream_.ends[kSender].acknowledged.messages,
           "an acknowledged message is not handed over again");
 
   const EndCase& sender = stream_.ends[kSender];
+  require(!stream_.durable || sender.lost_state() || !receiver.is_overtaken,
+          "a receiver hands nothing over after its successor has");
+  for (Incarnation& earlier : stream_.ends[kReceiver].incarnations)
+    earlier.is_overtaken |= earlier.opened < receiver.opened;
   if (stream_.durable && !sender.lost_state() && before.bytes < sender.acknowledged.bytes &&
       !stream_.ends[kReceiver].had_two_at_once) {
     const ByteSpan earlier = sender.acknowledged_source->bytes().first(sender.acknowledged.bytes).subspan(before.bytes);

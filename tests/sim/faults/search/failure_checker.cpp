@@ -38,7 +38,10 @@ void FailureChecker::on_finished(const Incarnation& end, const Cursor& queued) {
 void FailureChecker::on_failed(const Incarnation& end, const Error& error) {
   const std::string_view cause = to_string(error.code());
   findings_.reach(fmt::format("{} failed: {}", end.role == kSender ? "sender" : "receiver", cause));
-  findings_.require(gave_up_a_flush(stream_, error) || really_happened(end, error.code()), end.label,
+  const bool is_unproven = std::string_view(error.what()).find("may be the later one") != std::string_view::npos;
+  findings_.require(gave_up_a_flush(stream_, error) || (is_unproven && may_lack_proof_of_its_age(end)) ||
+                        really_happened(end, error.code()),
+                    end.label,
                     fmt::format("a failure has a cause that really happened, unlike {} ({})", cause, error.what()));
 }
 
@@ -48,8 +51,9 @@ void FailureChecker::on_call_failed(const Incarnation& end, const std::optional<
   const ErrorCode cause = thrown.code();
   const bool peer_left = cause == ErrorCode::peer_restarted || cause == ErrorCode::peer_silent ||
                          (cause == ErrorCode::aborted && !stream_.ends[end.role].aborted && end.first_flowed != kNever);
-  // A sender whose receiver has lost the end must not say that it was delivered.
-  const bool delivered = place.ended && end.acknowledged.ended && !stream_.ends[kReceiver].lost_position;
+  // A sender must not say that the end was delivered if it has heard no receiver, or that one has lost it.
+  const bool delivered =
+      end.first_flowed != kNever && place.ended && end.acknowledged.ended && !stream_.ends[kReceiver].lost_position;
   findings_.require(!(peer_left && delivered && end.role == kSender), end.label,
                     "finish() does not fail for a stream that was delivered");
 }
@@ -67,7 +71,8 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
              (!stream_.durable && std::ranges::any_of(peer.incarnations, &Incarnation::is_over));
     case ErrorCode::fenced:
       return peer.has_two_histories() || (own.had_two_at_once && !is_clear_successor(end)) ||
-             (end.first_flowed == kNever && seems_older_than_another(end, own)) || may_have_lapsed(end);
+             (end.first_flowed == kNever && seems_older_than_another(end, own)) || may_have_lapsed(end) ||
+             may_be_forgotten(end);
     case ErrorCode::history_lost:
       return stream_.may_have_lost_history();
     case ErrorCode::diverged:
@@ -100,6 +105,26 @@ bool FailureChecker::may_have_lapsed(const Incarnation& end) const {
                  peer.opened >= freeze.began + (had_lease ? limit : -50ms) || peer.lock != peers.front().lock;
              return (freeze.lasts(limit) && was_away) || (freeze.lasts(250ms) && (cannot_date_holder || has_a_twin));
            });
+         });
+}
+
+bool FailureChecker::may_be_forgotten(const Incarnation& end) const {
+  return stream_.durable && !stream_.ends[end.role].accepts_new_peer && end.first_flowed != kNever &&
+         stream_.ends[other(end.role)].lost_state();
+}
+
+// It has a rival with another lock. Either that one was not heard in time to be dated, or the peer has rebooted since
+// this one's opening, and a state is lost or several restarts lie between the two.
+bool FailureChecker::may_lack_proof_of_its_age(const Incarnation& end) const {
+  const EndCase& own = stream_.ends[end.role];
+  const EndCase& peer = stream_.ends[other(end.role)];
+  const Duration blur = std::chrono::milliseconds(stream_.ages_are_blurred ? 50 : 5);
+  const bool has_rebooted = std::ranges::any_of(peer.incarnations, [&](const Incarnation& each) {
+    return each.boot != peer.incarnations.front().boot && end.opened - each.opened < blur;
+  });
+  const bool lacks_date = has_rebooted && (own.lost_state() || peer.lost_state() || own.incarnations.size() > 3);
+  return stream_.durable && std::ranges::any_of(own.incarnations, [&](const Incarnation& rival) {
+           return rival.lock != end.lock && (lacks_date || rival.first_flowed > end.opened - blur);
          });
 }
 

@@ -26,6 +26,8 @@ class FailureChecker {
  private:
   bool really_happened(const Incarnation& end, ErrorCode cause) const;
   bool may_have_lapsed(const Incarnation& end) const;
+  bool may_be_forgotten(const Incarnation& end) const;
+  bool may_lack_proof_of_its_age(const Incarnation& end) const;
   bool is_clear_successor(const Incarnation& end) const;
   bool may_hear_nothing(const Incarnation& end) const;
 

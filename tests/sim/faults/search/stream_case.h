@@ -41,13 +41,12 @@ struct Incarnation {
   Time closed_at = kNever;
   bool seeks_absent_receiver = false;  ///< A sender that was opened toward a second receiver, which is not up.
   bool superseded = false;             ///< Another machine has taken this one's place.
+  bool is_overtaken = false;           ///< A receiver that was opened later has been handed a message.
   Cursor start;
   Cursor handed_over;
   Cursor acknowledged;
   Time queued_at;
   bool awaits_room = false;  ///< It has found its queue full since then.
-  /// The messages that had been acknowledged to the sender when it opened.
-  uint64_t acknowledged_before = 0;
   /// Once a successor has flowed: the furthest commit that had been asked for by then.
   std::optional<uint64_t> fenced_at_byte;
   /// A successor was opened and delivered something during this freeze, up to that byte.
@@ -61,6 +60,7 @@ struct Incarnation {
 struct EndCase {
   size_t node = 0;
   bool seekable = false;
+  bool accepts_new_peer = false;
   bool saves_cursor = false;  ///< The application gives `resume_from`.
   Duration timeout{};
   bool outlasts_faults = false;  ///< Its timeout is longer than the fault phase.

@@ -111,6 +111,7 @@ class Trial {
     for (EndCase& end : plan.ends) {
       end.seekable = plan.durable && random_.chance(seekable);
       end.saves_cursor = plan.durable && random_.chance(0.35);
+      end.accepts_new_peer = random_.branch(plan.name, end.node).chance(0.4);
       set_timeout(end, random_.chance(0.8));
     }
     plan.varies_boundaries = plan.repairable() && random_.chance(0.5);
