@@ -31,7 +31,8 @@ set(in_wheel COMPONENT wheel EXCLUDE_FROM_ALL)
 install(DIRECTORY taketurns ../torch/taketurns_torch DESTINATION . ${in_wheel} OPTIONAL PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include include DESTINATION taketurns ${in_wheel})
 install(FILES ${PROJECT_SOURCE_DIR}/src/base/per_process.h ${PROJECT_SOURCE_DIR}/src/base/despite_exceptions.h
-              ${PROJECT_SOURCE_DIR}/src/base/prepare_to_throw.h DESTINATION taketurns/include/base ${in_wheel})
+              ${PROJECT_SOURCE_DIR}/src/base/prepare_to_throw.h ${PROJECT_SOURCE_DIR}/src/base/steady_condition.h
+        DESTINATION taketurns/include/base ${in_wheel})
 install(TARGETS taketurns_python LIBRARY DESTINATION taketurns ${in_wheel})
 install(TARGETS taketurns_shared LIBRARY DESTINATION taketurns/lib ${in_wheel} NAMELINK_SKIP)
 install(CODE "set(python [[${Python_EXECUTABLE}]])\nset(scratch [[${CMAKE_CURRENT_BINARY_DIR}]])" ${in_wheel})

@@ -86,8 +86,8 @@ class FolderDisk::Queue {
   std::optional<StateFolder> folder;
   const std::function<void()> wake;
   std::mutex mutex;
-  std::condition_variable work_came;
-  std::condition_variable job_ended;
+  SteadyCondition work_came;
+  SteadyCondition job_ended;
   Jobs waiting;
   Jobs running;  // The oldest is first, and each file has at most one.
   Jobs finished;

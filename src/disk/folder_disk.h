@@ -3,12 +3,12 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <list>
 #include <map>
 #include <mutex>
 #include <thread>
 
+#include "base/steady_condition.h"
 #include "disk/state_folder.h"
 #include "os/boot.h"
 #include "os/transport_clock.h"

@@ -33,10 +33,11 @@ void ReadyList::remove(Entry::iterator place, Entry& entry) noexcept {
 }
 
 std::vector<ReadyList::Token> ReadyList::wait(Time deadline, const std::stop_token& stop) {
+  const auto interrupt = filled_.wake_on(stop, mutex_);
   std::unique_lock lock(mutex_);
   // Even a wait whose deadline has passed would sleep for the timer's slack.
   if (std::chrono::steady_clock::now() < deadline) {
-    filled_.wait_until(lock, stop, deadline, [this] { return !tokens_.empty(); });
+    filled_.wait_until(lock, deadline, [&] { return !tokens_.empty() || stop.stop_requested(); });
   }
   return {tokens_.begin(), tokens_.end()};
 }

@@ -1,10 +1,10 @@
 // One watch of a Selector, and the list that it joins when it becomes ready.
 #pragma once
 
-#include <condition_variable>
 #include <list>
 #include <mutex>
 
+#include "base/steady_condition.h"
 #include "endpoint/stream_handle_state.h"
 #include "os/descriptor.h"
 #include "taketurns/selector.h"
@@ -27,7 +27,7 @@ class ReadyList {
 
  private:
   std::mutex mutex_;
-  std::condition_variable_any filled_;
+  SteadyCondition filled_;
   std::list<Token> tokens_;
   Descriptor event_;  // Made on demand. It is readable while the list is not empty.
 };

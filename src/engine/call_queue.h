@@ -1,11 +1,11 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <thread>
 
+#include "base/steady_condition.h"
 #include "os/home_process.h"
 #include "taketurns/units.h"
 
@@ -39,7 +39,7 @@ class CallQueue {
     std::thread::id thread = std::this_thread::get_id();
     Entry* next = nullptr;
     std::atomic<State> state = State::queued;
-    std::condition_variable changed;
+    SteadyCondition changed;
   };
 
   /// Returns true if this thread has become the owner, and false if another has run the call.

@@ -3,10 +3,10 @@
 #include <cxxabi.h>
 #include <unistd.h>
 
-#include <condition_variable>
 #include <mutex>
 
 #include "base/despite_exceptions.h"
+#include "base/steady_condition.h"
 #include "os/background_thread.h"
 #include "os/home_process.h"
 
@@ -175,8 +175,8 @@ class Deliveries::List : public std::enable_shared_from_this<List> {
   const Observer observer_;
   const List* awaited_ = nullptr;  // Turn::mutex guards this.
   std::mutex mutex_;
-  std::condition_variable filled_;
-  std::condition_variable progressed_;
+  SteadyCondition filled_;
+  SteadyCondition progressed_;
   DeliveryQueue queue_;
   uint64_t added_ = 0;
   std::atomic<uint64_t> last_release_ = 0;

@@ -83,7 +83,7 @@ class Servers {
   std::thread::id polling_thread_;  // The last thread that called poll().
   std::atomic<Time> polled_until_;  // That thread is expected to call again before this time.
   std::mutex polling_mutex_;
-  std::condition_variable polling_ended_;
+  SteadyCondition polling_ended_;
   std::optional<Poller> external_;  // This watches the reactor for descriptor().
   bool external_is_signalled_ = false;
 

@@ -11,10 +11,7 @@ constexpr Duration kTimeBetweenSweeps = std::chrono::milliseconds(50);
 }  // namespace
 
 bool Waiter::sleep_until(Time deadline, const std::stop_token& stop) {
-  const std::stop_callback interrupt(stop, [this] {
-    const std::lock_guard lock(mutex_);
-    woken_.notify_one();
-  });
+  const auto interrupt = woken_.wake_on(stop, mutex_);
   std::unique_lock lock(mutex_);
   // Even a wait whose deadline has passed would sleep for the timer's slack.
   if (std::chrono::steady_clock::now() < deadline)

@@ -1,13 +1,13 @@
 // The calls that are blocked on an endpoint. The core's owner tries each again, and wakes its thread only at the end.
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <list>
 #include <mutex>
 #include <stop_token>
 #include <vector>
 
+#include "base/steady_condition.h"
 #include "taketurns/units.h"
 
 namespace taketurns {
@@ -37,7 +37,7 @@ class Waiter {
   std::list<Waiter*>* list_ = nullptr;
   std::list<Waiter*>::iterator place_;
   std::mutex mutex_;
-  std::condition_variable woken_;
+  SteadyCondition woken_;
   bool is_over_ = false;
 };
 

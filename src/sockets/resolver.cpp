@@ -1,12 +1,12 @@
 #include "sockets/resolver.h"
 
 #include <algorithm>
-#include <condition_variable>
 #include <list>
 #include <mutex>
 #include <set>
 
 #include "base/despite_exceptions.h"
+#include "base/steady_condition.h"
 #include "os/background_thread.h"
 #include "taketurns/units.h"
 
@@ -102,7 +102,7 @@ class Resolver::Work : public std::enable_shared_from_this<Work> {
 
   const Resolve resolve_;
   std::mutex mutex_;
-  std::condition_variable changed_;
+  SteadyCondition changed_;
   Lookups waiting_;
   Lookups waiting_slow_;
   Lookups running_;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <condition_variable>
 #include <mutex>
 #include <thread>
 
+#include "base/steady_condition.h"
 #include "waiting.h"
 
 namespace taketurns::python {
@@ -36,7 +36,7 @@ class SharedReceiver : public Receiver {
   void set_claimant(Caller caller);
 
   std::mutex mutex_;  // For waiting without the GIL.
-  std::condition_variable unclaimed_;
+  SteadyCondition unclaimed_;
   Caller claimant_ = nullptr;
   std::thread::id claimants_thread_;
   std::shared_ptr<Loan> posted_;

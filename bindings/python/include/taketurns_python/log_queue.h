@@ -3,10 +3,11 @@
 
 #include <taketurns/events.h>
 
-#include <condition_variable>
 #include <mutex>
 #include <utility>
 #include <vector>
+
+#include "base/steady_condition.h"
 
 namespace taketurns::python {
 
@@ -43,7 +44,7 @@ class LogQueue {
   static constexpr size_t kMaxWaiting = 4096;
 
   std::mutex mutex_;
-  std::condition_variable changed_;
+  SteadyCondition changed_;
   std::vector<LogEvent> events_;
   bool is_writing_ = false;
 };
