@@ -5,6 +5,8 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <bit>
 #include <thread>
 
 #include "crypto/system_crypto.h"
@@ -52,6 +54,7 @@ File::File(const std::filesystem::path& path, int flags, mode_t mode) : name_(pa
 
 File File::open_to_read(const std::filesystem::path& path) {
   File file(path, O_RDONLY);
+  file.revalidate();
   file.stamp();
   ::posix_fadvise(file.descriptor_.get(), 0, 0, POSIX_FADV_SEQUENTIAL);
   return file;
@@ -71,11 +74,28 @@ File File::open_to_write(const std::filesystem::path& path, mode_t mode) {
   return file;
 }
 
+File File::reopened() const {
+  if (is_still_at_its_path()) {
+    File again(name_, O_RDONLY);
+    if (again.inode() == inode()) return again;
+  }
+  throw Error(ErrorCode::diverged, fmt::format("{} was moved or removed during the transfer", name_));
+}
+
 struct stat File::status() const {
   const DiskCall call("examine", name_);
   struct stat status {};
   if (::fstat(descriptor_.get(), &status) != 0) fail("examine");
   return status;
+}
+
+// Old sandboxes refuse this call with EPERM.
+void File::revalidate() const {
+  const DiskCall call("examine", name_);
+  struct statx status {};
+  if (::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) != 0 &&
+      errno != EPERM)
+    fail("examine");
 }
 
 File::Stamp File::stamp() const {
@@ -97,12 +117,16 @@ bool File::is_still_at_its_path() const {
 // A new mode or link moves that time too, which is why one disturbed run is not a failure.
 bool File::read_at_rest(const std::function<void()>& read_all) const {
   constexpr int kMaxRuns = 3;
+  const auto change_time = [this] {
+    revalidate();
+    return since_epoch(status().st_ctim);
+  };
   for (int run = 0; run < kMaxRuns; ++run) {
-    const Duration changed = since_epoch(status().st_ctim);
+    const Duration changed = change_time();
     wait_for_next_tick();
     write_back();
     read_all();
-    if (since_epoch(status().st_ctim) == changed) return true;
+    if (change_time() == changed) return true;
   }
   return false;
 }
@@ -125,13 +149,45 @@ void File::write_back() const {
 }
 
 void File::read(uint64_t offset, std::span<std::byte> bytes) const {
+  if (!read_unless_lost(offset, bytes)) throw errno_error("cannot read " + name_, ErrorCode::storage, EIO);
+}
+
+bool File::read_unless_lost(uint64_t offset, std::span<std::byte> bytes) const {
   const DiskCall call("read", name_);
   while (!bytes.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), bytes.data(), bytes.size(), offset));
+    if (count < 0 && errno == EIO) return false;
     if (count < 0) fail("read");
-    if (count == 0) throw Error(ErrorCode::diverged, fmt::format("{} was shortened during the transfer", name_));
+    if (count == 0) fail_as_shortened();
     offset += count;
     bytes = bytes.subspan(count);
+  }
+  return true;
+}
+
+void File::read_past_cache(uint64_t size, const std::function<void(ByteSpan)>& take) const {
+  constexpr size_t kAlignment = 64 << 10;  // No disk has larger blocks.
+  constexpr size_t kStep = 4 << 20;        // The kernel reads nothing ahead, so each request must be large.
+  if (size == 0) return;
+  const File own = reopened();
+  {
+    // A file system that refuses direct reads can only be asked to drop its cache.
+    const DiskCall call("examine", name_);
+    if (::fcntl(own.descriptor(), F_SETFL, O_DIRECT) != 0) ::posix_fadvise(own.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  struct alignas(kAlignment) Buffer {
+    std::byte bytes[kStep];
+  };
+  const auto buffer = std::make_unique_for_overwrite<Buffer>();
+  const uint64_t block = std::bit_ceil(std::clamp<uint64_t>(status().st_blksize, 4096, kAlignment));
+  for (uint64_t offset = 0; offset < size;) {
+    const size_t whole_blocks = std::min<uint64_t>(kStep, (size - offset + block - 1) / block * block);
+    const DiskCall call("read", name_);
+    const ssize_t count = TEMP_FAILURE_RETRY(::pread(own.descriptor(), buffer->bytes, whole_blocks, offset));
+    if (count < 0) fail("read");
+    if (count == 0) fail_as_shortened();
+    take({buffer->bytes, std::min<uint64_t>(count, size - offset)});
+    offset += count;
   }
 }
 
@@ -164,9 +220,8 @@ void File::sync() {
   if (::fdatasync(descriptor_.get()) != 0) fail("sync");
 }
 
-void File::drop_cache() {
-  const DiskCall call("examine", name_);
-  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+void File::fail_as_shortened() const {
+  throw Error(ErrorCode::diverged, fmt::format("{} was shortened during the transfer", name_));
 }
 
 void File::fail(std::string_view action) const {

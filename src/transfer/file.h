@@ -41,9 +41,14 @@ class File {
   /// The same for a file in a state folder, which only its owner may use.
   static File open_private(const std::filesystem::path& path) { return open_to_write(path, 0600); }
 
+  /// Opens the file again for reading. Throws Error(diverged) if its name no longer leads to it.
+  File reopened() const;
+
   const std::string& name() const { return name_; }
   int descriptor() const { return descriptor_.get(); }
   Stamp stamp() const;
+  /// Makes a network file system ask its server for the size and the times, which show a writer on another host.
+  void revalidate() const;
   uint64_t inode() const { return status().st_ino; }
   /// False once it was removed, or another file took its place.
   bool is_still_at_its_path() const;
@@ -52,19 +57,22 @@ class File {
   bool read_at_rest(const std::function<void()>& read_all) const;
 
   void read(uint64_t offset, std::span<std::byte> bytes) const;
+  /// The same, but returns false if the disk has lost some of the bytes. ext4 says so of those of a failed write.
+  bool read_unless_lost(uint64_t offset, std::span<std::byte> bytes) const;
+  /// Hands over the first `size` bytes in order, as the disk itself holds them.
+  void read_past_cache(uint64_t size, const std::function<void(ByteSpan)>& take) const;
   bool has_byte_at(uint64_t offset) const;
 
   /// Also starts the write-back, so that a later sync() has less to wait for.
   void write(uint64_t offset, ByteSpan bytes);
   void truncate(uint64_t size);
   void sync();
-  /// Makes later reads come from the disk itself.
-  void drop_cache();
 
  private:
   File(const std::filesystem::path& path, int flags, mode_t mode = 0);
   struct stat status() const;
   void write_back() const;
+  [[noreturn]] void fail_as_shortened() const;
   [[noreturn]] void fail(std::string_view action) const;
 
   std::string name_;

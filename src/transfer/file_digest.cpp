@@ -95,4 +95,10 @@ uint64_t digest_range(const File& file, DigestKind kind, uint64_t digest, uint64
   return shared.joined_to(digest);
 }
 
+uint64_t digest_on_disk(const File& file, DigestKind kind, uint64_t size) {
+  uint64_t digest = 0;
+  file.read_past_cache(size, [&](ByteSpan bytes) { digest = extend_digest(kind, digest, bytes); });
+  return digest;
+}
+
 }  // namespace taketurns::transfer

@@ -2,12 +2,12 @@
 
 namespace taketurns::transfer {
 
-FileThread::FileThread(TransferEnd& end, std::function<void(const Error&)> on_error)
-    : end_(end), on_error_(std::move(on_error)), thread_([this](const std::stop_token& stop) {
+FileThread::FileThread(EventLoop& loop, Handlers handlers)
+    : loop_(loop), handlers_(std::move(handlers)), thread_([this](const std::stop_token& stop) {
         try {
           serve(stop);
         } catch (const std::bad_alloc&) {  // Even a job's error needs memory to reach the loop.
-          end_.stop_for_lack_of_memory();
+          handlers_.on_lack_of_memory();
         }
       }) {}
 
@@ -26,11 +26,11 @@ void FileThread::serve(const std::stop_token& stop) {
     try {
       task.job();
     } catch (const Error& error) {
-      return end_.loop().post([this, error] { on_error_(error); });
+      return loop_.post([this, error] { handlers_.on_error(error); });
     } catch (const std::exception& error) {
-      return end_.loop().post([this, error = Error(ErrorCode::system, error.what())] { on_error_(error); });
+      return loop_.post([this, error = Error(ErrorCode::system, error.what())] { handlers_.on_error(error); });
     }
-    end_.loop().post(std::move(task.then));
+    loop_.post(std::move(task.then));
     lock.lock();
   }
 }

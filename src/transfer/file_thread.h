@@ -6,15 +6,20 @@
 #include <mutex>
 #include <thread>
 
-#include "transfer/transfer_end.h"
+#include "taketurns/event_loop.h"
 
 namespace taketurns::transfer {
 
 /// Does slow file work in order, so that the event loop keeps answering the peer.
 class FileThread {
  public:
-  /// The first job that throws is the last to run. Its error goes to `on_error`, on the loop's thread.
-  FileThread(TransferEnd& end, std::function<void(const Error&)> on_error);
+  /// The first job that throws is the last to run.
+  struct Handlers {
+    std::function<void(const Error&)> on_error;  ///< Runs on the loop's thread.
+    std::function<void()> on_lack_of_memory;     ///< Runs on the file thread, and must need no memory.
+  };
+
+  FileThread(EventLoop& loop, Handlers handlers);
 
   /// `then` runs on the loop's thread, after `job`.
   void run(std::function<void()> job, std::function<void()> then);
@@ -27,8 +32,8 @@ class FileThread {
 
   void serve(const std::stop_token& stop);
 
-  TransferEnd& end_;
-  std::function<void(const Error&)> on_error_;
+  EventLoop& loop_;
+  const Handlers handlers_;
   std::mutex mutex_;
   std::condition_variable_any arrival_;
   std::deque<Task> tasks_;

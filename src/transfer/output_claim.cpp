@@ -10,8 +10,10 @@
 namespace taketurns::transfer {
 namespace {
 
-// The first mark is the only one that the records of releases 0.1 and 0.2 have.
-std::vector<std::string> marks_of(const File& output, const std::filesystem::path& state_folder) {
+constexpr size_t kInodeField = 2;  // Its place in a record.
+
+// The first trait is the only one that the records of releases 0.1 and 0.2 have.
+std::vector<std::string> traits_of(const File& output, const std::filesystem::path& state_folder) {
   const DiskCall call("examine", output.name());
   const std::filesystem::path path = std::filesystem::weakly_canonical(output.name());
   return {fmt::format("{} {}", output.inode(), path.string()), fmt::format("inode {}", output.inode()),
@@ -21,14 +23,24 @@ std::vector<std::string> marks_of(const File& output, const std::filesystem::pat
 }  // namespace
 
 OutputClaim::OutputClaim(const File& output, const std::filesystem::path& path)
-    : marks_(marks_of(output, path.parent_path())), file_(open(path)), start_(start_in(file_)) {
-  const uint64_t offset = (1 + marks_.size()) * sizeof(uint64_t);
+    : traits_(traits_of(output, path.parent_path())), mark_(output), file_(open(path)), start_(start_in(file_)) {
+  const uint64_t offset = (1 + traits_.size()) * sizeof(uint64_t);
   if (!start_ || file_.stamp().size < offset + sizeof(uint64_t)) return;
-  std::array<uint64_t, 3> rest{};
+  std::array<uint64_t, 4> rest{};
   const std::span bytes = std::as_writable_bytes(std::span(rest));
   file_.read(offset, bytes.first(std::min<uint64_t>(bytes.size(), file_.stamp().size - offset)));
   acknowledged_ = rest[0];
   write_ = {rest[1], rest[2]};
+  token_ = rest[3];
+  if (has_lost_its_mark()) drop();
+}
+
+// A copy may lack the mark for no reason, but the very file loses it only when some transfer ends the claim.
+bool OutputClaim::has_lost_its_mark() const {
+  if (token_ == 0 || is_marked()) return false;
+  uint64_t saved = 0;
+  file_.read(kInodeField * sizeof saved, std::as_writable_bytes(std::span(&saved, 1)));
+  return mark_.token() != 0 || saved == record_for(*start_)[kInodeField];
 }
 
 // Release 0.1 calls this file "output". It is renamed only if it holds a valid record, since it may be the user's.
@@ -37,7 +49,7 @@ File OutputClaim::open(const std::filesystem::path& path) const {
   const DiskCall call("examine", path.native());
   std::error_code missing;
   if (!std::filesystem::exists(path, missing) &&
-      std::filesystem::file_size(older, missing) <= (4 + marks_.size()) * sizeof(uint64_t) &&
+      std::filesystem::file_size(older, missing) <= (5 + traits_.size()) * sizeof(uint64_t) &&
       start_in(File::open_to_read(older))) {
     std::filesystem::rename(older, path);
   }
@@ -46,25 +58,26 @@ File OutputClaim::open(const std::filesystem::path& path) const {
 
 OutputClaim::Record OutputClaim::record_for(uint64_t start) const {
   Record record{start};
-  for (const std::string& mark : marks_) record.push_back(checksum(fmt::format("{} {}", start, mark)));
+  for (const std::string& trait : traits_) record.push_back(checksum(fmt::format("{} {}", start, trait)));
   return record;
 }
 
 std::optional<uint64_t> OutputClaim::start_in(const File& file) const {
-  Record saved(std::min<uint64_t>(file.stamp().size / sizeof(uint64_t), 1 + marks_.size()));
+  Record saved(std::min<uint64_t>(file.stamp().size / sizeof(uint64_t), 1 + traits_.size()));
   if (saved.empty()) return std::nullopt;
   file.read(0, std::as_writable_bytes(std::span(saved)));
   const Record present = record_for(saved.front());
-  for (size_t mark = 1; mark < saved.size(); ++mark) {
-    if (saved[mark] == present[mark]) return saved.front();
+  for (size_t trait = 1; trait < saved.size(); ++trait) {
+    if (saved[trait] == present[trait]) return saved.front();
   }
   return std::nullopt;
 }
 
 void OutputClaim::save(uint64_t start, Write write) {
+  if (!is_marked()) token_ = mark_.renew();
   Record record = record_for(start);
   acknowledged_ = acknowledged_.value_or(0);
-  record.insert(record.end(), {*acknowledged_, write.begin, write.end});
+  record.insert(record.end(), {*acknowledged_, write.begin, write.end, token_});
   file_.write(0, std::as_bytes(std::span(record)));
   file_.sync();
   start_ = start;
@@ -81,7 +94,13 @@ void OutputClaim::note_acknowledged(uint64_t bytes) {
   }
 }
 
+void OutputClaim::end_other_claims() {
+  if (!is_marked()) mark_.remove();
+}
+
 void OutputClaim::drop() {
+  if (is_marked()) mark_.remove();
+  token_ = 0;
   start_.reset();
   write_ = {};
   if (file_.stamp().size == 0) return;

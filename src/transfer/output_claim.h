@@ -3,12 +3,13 @@
 #include <optional>
 #include <vector>
 
-#include "transfer/file.h"
+#include "transfer/output_mark.h"
 
 namespace taketurns::transfer {
 
 /// A record in the receiver's state folder which says that an unfinished transfer has been writing the output, and from
 /// which offset. It does not say that the output still holds what was written. Every change is synced.
+/// A record can outlive its transfer, as in a backup, so it also names the mark that it has put on the output.
 class OutputClaim {
  public:
   struct Write {
@@ -21,15 +22,20 @@ class OutputClaim {
   /// `path` is that of the record.
   OutputClaim(const File& output, const std::filesystem::path& path);
 
-  /// Nothing if there is no record, or if it is damaged or about another file.
+  /// Nothing if there is no record, or if it is damaged, about another file, or has been ended.
   std::optional<uint64_t> start() const { return start_; }
   /// The record is an earlier release's, which does not say whether it is from an old state, and it may be.
   bool is_doubtful() const { return is_doubtful_; }
+  /// The output bears this claim's mark. It never does if it was copied without it, if its file system keeps none, or
+  /// if an earlier release made the claim.
+  bool is_marked() const { return token_ != 0 && token_ == mark_.token(); }
   /// Whether a write that was announced to save() began or ended at this size.
   bool expects_size(uint64_t size) const { return size > 0 && (size == write_.begin || size == write_.end); }
   bool announces_write() const { return write_.end > 0; }
   void save(uint64_t start, Write write);
   void drop();
+  /// Call this before any of the output is acknowledged, so that no other transfer takes that for its own garbage.
+  void end_other_claims();
   /// Takes the sender's word that more bytes were once acknowledged than the receiver's cursor says. Unless the claim
   /// was made in that knowledge, as in a repair, it is from an old state and is dropped.
   void note_acknowledged(uint64_t bytes);
@@ -37,18 +43,21 @@ class OutputClaim {
  private:
   /// The offset, and then a checksum of it with each way of telling the output from other files. One match is enough,
   /// so the output can be renamed, restored in place, or moved together with the state folder. Last come
-  /// `acknowledged_` and `write_`, which older records lack.
+  /// `acknowledged_`, `write_` and `token_`, which older records lack.
   using Record = std::vector<uint64_t>;
 
   Record record_for(uint64_t start) const;
   std::optional<uint64_t> start_in(const File& file) const;
+  bool has_lost_its_mark() const;
   File open(const std::filesystem::path& path) const;
 
-  std::vector<std::string> marks_;
+  std::vector<std::string> traits_;
+  OutputMark mark_;
   File file_;
   std::optional<uint64_t> start_;
   std::optional<uint64_t> acknowledged_;
   Write write_;
+  uint64_t token_ = 0;
   bool is_doubtful_ = false;
 };
 

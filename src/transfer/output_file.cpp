@@ -27,34 +27,38 @@ OutputFile::OutputFile(const TransferOptions& options)
 }
 
 void OutputFile::resume_at(const Cursor& place, DigestKind kind) {
+  const auto read_digest = [&] { return digest_on_disk(file_, kind, place.bytes); };
   if (place.ended) {
     disown();
-    return finish(place, kind);
+    return finish(place, read_digest);
   }
-  // After a failed sync the cache may show bytes that never reached the disk, also in the page where `place` lies.
-  file_.drop_cache();
-  require_digest(place, kind);
+  require_digest(place, read_digest());
   resumed_ = place.bytes > 0;
 }
 
+// Equal bytes are written too, since after a failed write the cache may hold them although the disk does not. So each
+// byte has either been read from the disk or been written in this run, and the last check may use the cache.
 void OutputFile::store(const Message& message, DigestKind kind) {
   require_in_place();
-  if (message.end.ended) return finish(message.end, kind);
+  const uint64_t end = message.end.bytes;
+  if (message.end.ended) return finish(message.end, [&] { return digest_range(file_, kind, 0, 0, end); });
   const ByteSpan bytes = message.payload.bytes;
-  const size_t held = length_already_held(message.end.bytes - bytes.size(), bytes);
-  if (held == bytes.size()) return;
-  const uint64_t offset = message.end.bytes - bytes.size() + held;
-  if (offset < size()) discard_from(offset, fmt::format("byte {} differs from the sender's", offset));
-  claim_for({offset, message.end.bytes});
-  file_.write(offset, bytes.subspan(held));
-  size_ = message.end.bytes;
+  const uint64_t begin = end - bytes.size();
+  if (const uint64_t offset = begin + harmless_length(begin, bytes); offset < end) {
+    if (offset < size()) discard_from(offset, fmt::format("byte {} differs from the sender's", offset));
+    claim_for({offset, end});
+  } else {
+    claim_.end_other_claims();
+  }
+  file_.write(begin, bytes);
+  size_ = std::max(size(), end);
 }
 
 // Until some bytes are synced, only its size can tell a file that a power cut has spoiled whole from a user's.
 void OutputFile::claim_for(OutputClaim::Write write) {
   const bool is_first = !resumed_ && !has_synced_;
   const bool is_new = !claim_.start() || claim_.is_doubtful();
-  if (!is_new && !is_first && !claim_.announces_write()) return;
+  if (std::exchange(has_claimed_, true) && !is_new && !is_first && !claim_.announces_write()) return;
   claim_.save(is_new ? write.begin : *claim_.start(), is_first ? write : OutputClaim::Write{});
 }
 
@@ -69,28 +73,47 @@ void OutputFile::require_in_place() const {
   }
 }
 
-size_t OutputFile::length_already_held(uint64_t offset, ByteSpan bytes) {
+// Returns how many of the bytes would replace only their equals, or zeros under the claim.
+size_t OutputFile::harmless_length(uint64_t offset, ByteSpan bytes) {
   if (offset >= size()) return 0;
   held_.resize(std::min<uint64_t>(bytes.size(), size() - offset));
-  file_.read(offset, held_);
+  if (!is_within_reach(offset)) {
+    file_.read(offset, held_);
+  } else if (!file_.read_unless_lost(offset, held_)) {
+    return 0;
+  }
   if (held_.empty() || std::memcmp(held_.data(), bytes.data(), held_.size()) == 0) return held_.size();
-  return std::mismatch(held_.begin(), held_.end(), bytes.begin()).first - held_.begin();
+  const uint64_t claimed = is_within_reach(offset + held_.size() - 1) ? *claim_.start() : UINT64_MAX;
+  for (size_t at = 0; at < held_.size(); ++at) {
+    if (held_[at] != bytes[at] && (held_[at] != std::byte{0} || offset + at < claimed)) return at;
+  }
+  return held_.size();
 }
 
-// A power cut can spoil only what this transfer wrote and had not yet synced. So the bytes must lie under the claim,
-// and be no more than can be in flight. The claim knows the file only by its name and inode, which `cp` keeps, so the
-// contents must tell too, unless only zeros would go. Even so they may be the user's, if both ends' states are old.
+// A power cut can spoil only what this transfer wrote and had not yet synced. So the byte must lie under the claim,
+// and no more may follow it than can be in flight.
+bool OutputFile::is_within_reach(uint64_t offset) const {
+  return claim_.start() && offset >= *claim_.start() && size() - offset <= kMaxUnacknowledgedPieces * kPieceSize;
+}
+
+// Anything but zeros goes only if the output's mark shows that no transfer has finished it since. `cp` keeps the mark
+// of a file that it overwrites, so the contents must tell too. Even so the user may have edited the unfinished file.
 void OutputFile::discard_from(uint64_t offset, std::string_view difference) {
-  if (!claim_.start() || offset < *claim_.start() || size() - offset > kMaxUnacknowledgedPieces * kPieceSize) {
-    refuse(difference);
-  }
+  if (!is_within_reach(offset)) refuse(difference);
   std::vector<std::byte> remains(size() - offset);
+  bool is_lost = false;
   for (size_t done = 0; done < remains.size(); done += kPieceSize) {
-    file_.read(offset + done, std::span(remains).subspan(done, std::min(kPieceSize, remains.size() - done)));
+    const std::span piece = std::span(remains).subspan(done, std::min(kPieceSize, remains.size() - done));
+    is_lost |= !file_.read_unless_lost(offset + done, piece);
   }
-  if (std::ranges::any_of(remains, [](std::byte byte) { return byte != std::byte{0}; })) {
+  if (is_lost || std::ranges::any_of(remains, [](std::byte byte) { return byte != std::byte{0}; })) {
     const bool is_known = resumed_ || offset >= kTellingPrefix || claim_.expects_size(size());
-    if (!is_known || claim_.is_doubtful()) refuse(difference);
+    if (!is_known) refuse(difference);
+    if (!claim_.is_marked()) {
+      refuse(fmt::format(
+          "{}. If a crash or a disk error left that data, shorten the file to {} bytes, and the transfer resumes",
+          difference, offset));
+    }
     try {
       keep_copy((state_folder_ / "").string(), offset, remains);
     } catch (const Error&) {  // The state folder may be on a small disk.
@@ -112,33 +135,36 @@ void OutputFile::keep_copy(const std::string& prefix, uint64_t offset, ByteSpan 
       std::remove(copy.name().c_str());
       throw;
     }
-    return warn_(fmt::format("{} held {} other bytes from byte {} on, as after a power cut. They are now in {}",
-                             file_.name(), bytes.size(), offset, copy.name()));
+    return warn_(
+        fmt::format("{} held {} other bytes from byte {} on, as after a crash or a disk error. They are now in {}",
+                    file_.name(), bytes.size(), offset, copy.name()));
   }
 }
 
-void OutputFile::finish(const Cursor& end, DigestKind kind) {
+void OutputFile::finish(const Cursor& end, const std::function<uint64_t()>& read_digest) {
   if (size() != end.bytes) {
     const std::string difference = fmt::format("it has {} bytes, and the sender's has {}", size(), end.bytes);
     if (size() < end.bytes) refuse(difference);
     discard_from(end.bytes, difference);
   }
   // The file's times cannot tell another program's earlier writes from ours, so all of it is read again.
-  if (!file_.read_at_rest([&] { require_digest(end, kind); })) refuse("another program keeps writing it");
+  if (!file_.read_at_rest([&] { require_digest(end, read_digest()); })) refuse("another program keeps writing it");
   require_in_place();
   disown();
+  claim_.end_other_claims();
 }
 
-void OutputFile::require_digest(const Cursor& place, DigestKind kind) {
-  if (digest_range(file_, kind, 0, 0, place.bytes) != place.digest) {
+void OutputFile::require_digest(const Cursor& place, uint64_t digest) {
+  if (digest != place.digest) {
     refuse(fmt::format("its first {} bytes differ from those received", place.bytes));
   }
 }
 
 void OutputFile::refuse(std::string_view difference) {
-  throw Error(ErrorCode::diverged, fmt::format("{} holds other data, which is left as it is: {}. Remove it or name "
-                                               "another output file",
-                                               file_.name(), difference));
+  throw Error(ErrorCode::diverged,
+              fmt::format("{} holds other data, which is left as it is: {}. To start anew, remove it or "
+                          "name another output file",
+                          file_.name(), difference));
 }
 
 }  // namespace taketurns::transfer

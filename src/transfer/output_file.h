@@ -11,13 +11,14 @@
 
 namespace taketurns::transfer {
 
-/// The file being received. Bytes that it already holds are compared, and not written again. Bytes that differ are
-/// replaced only if a power cut can have left them: see discard_from().
+/// The file being received. Bytes that it already holds are compared before they are written again. Bytes that differ
+/// are replaced only if a power cut can have left them: see discard_from().
 class OutputFile {
  public:
   /// `on_warning` is called from within store().
   explicit OutputFile(const TransferOptions& options);
 
+  /// Any thread may call it.
   uint64_t size() const { return size_; }
   /// Treats all that the file holds now as the user's, whatever the state folder says.
   void disown() { claim_.drop(); }
@@ -34,20 +35,22 @@ class OutputFile {
   void sync();
 
  private:
-  size_t length_already_held(uint64_t offset, ByteSpan bytes);
+  size_t harmless_length(uint64_t offset, ByteSpan bytes);
+  bool is_within_reach(uint64_t offset) const;
   void claim_for(OutputClaim::Write write);
   void discard_from(uint64_t offset, std::string_view difference);
   void keep_copy(const std::string& prefix, uint64_t offset, ByteSpan bytes) const;
-  void finish(const Cursor& end, DigestKind kind);
-  void require_digest(const Cursor& place, DigestKind kind);
+  void finish(const Cursor& end, const std::function<uint64_t()>& read_digest);
+  void require_digest(const Cursor& place, uint64_t digest);
   [[noreturn]] void refuse(std::string_view difference);
 
   File file_;
   const std::filesystem::path state_folder_;
   const std::function<void(const std::string&)> warn_;
   OutputClaim claim_;
-  uint64_t size_;
+  std::atomic<uint64_t> size_;
   bool resumed_ = false;  // The file has matched a saved cursor that covers some bytes.
+  bool has_claimed_ = false;
   std::atomic<bool> has_synced_ = false;
   std::vector<std::byte> held_;
 };

@@ -11,43 +11,54 @@ namespace {
 
 constexpr size_t kPostedPieces = 48;
 
-class FileReceiver {
+class FileReceiver final : private TransferEnd::Owner {
  public:
   explicit FileReceiver(const TransferOptions& options)
-      : stream_name_(stream_name(options.name)), end_(options), output_(options) {
+      : stream_name_(stream_name(options.name)), end_(*this, options), output_(options) {
     open_stream({});
-    if (stream_->committed().ended) end_.note_earlier_end();
     if (output_.size() < stream_->committed().bytes) {
       // The sender will send everything again, and what remains of the file is compared with that.
       output_.disown();
       open_stream(Cursor{});
-    } else if (stream_->committed().ended && digest_kind() == DigestKind::fingerprint) {
-      end_.set_past(was_confirmed() ? TransferEnd::Past::finished : TransferEnd::Past::unconfirmed);
-      open_stream({});
+    } else if (stream_->committed().ended) {
+      end_.note_earlier_end();
     }
     stored_ = stream_->committed();
-    writer_.run([this, place = stored_, kind = digest_kind()] { output_.resume_at(place, kind); },
+    writer_.run([this, place = stored_, kind = digest_kind()] { resume_at(place, kind); },
                 [this] { stored_.bytes > 0 && digest_kind() == DigestKind::crc64 ? replace_crc() : begin(); });
   }
 
-  Outcome run(const DiskWatchdog& watchdog) {
-    end_.run(watchdog, [this] { return stream_.get(); });
-    return stream_->peer_details().peer_heard ? Outcome::peer_heard : Outcome::no_peer_heard;
-  }
+  void run(const DiskWatchdog& watchdog) { end_.run(watchdog); }
 
  private:
+  enum class Phase : uint8_t {
+    verifying,  ///< The output is being checked against the position to resume from, or the sender's file.
+    receiving,
+    end_received,  ///< In this run.
+  };
+
   enum class Sync : uint8_t {
     idle,
     running,
     running_behind,  ///< More has been stored since the sync began, so another must follow.
   };
 
-  /// Closes the stream. A plain receiver opens as finished if its sender has confirmed the end.
-  bool was_confirmed() {
-    ReceiverOptions options;
-    end_.set_stream_options(options, nullptr);
-    stream_.reset();
-    return end_.transport().open_receiver(stream_name_, std::move(options))->state() == StreamState::finished;
+  Stream& stream() override { return *stream_; }
+  uint64_t file_size() const override { return output_.size(); }
+
+  void on_peers_file(const Contents& contents) override {
+    if (std::exchange(phase_, Phase::verifying) == Phase::verifying) return;
+    writer_.run([this, contents] { resume_at(contents.end(), DigestKind::fingerprint); },
+                [this] { syncer_.run([this] { output_.sync(); }, [this] { end_.conclude(); }); });
+  }
+
+  /// These two run on the file thread.
+  void resume_at(const Cursor& place, DigestKind kind) {
+    output_.resume_at(place, kind);
+    note_if_whole(place, kind);
+  }
+  void note_if_whole(const Cursor& place, DigestKind kind) {
+    if (place.ended && kind == DigestKind::fingerprint) end_.save_receipt({place.bytes, place.digest});
   }
 
   void open_stream(const std::optional<Cursor>& resume_from) {
@@ -74,8 +85,7 @@ class FileReceiver {
 
   /// The output has proved to hold what the stream's cursor says.
   void begin() {
-    is_verified_ = true;
-    end_.note_verified();
+    phase_ = Phase::receiving;
     if (live()) stream_->confirm_position();
     for (size_t i = 0; i < kPostedPieces; ++i) post(pool_.take());
     advance();
@@ -90,13 +100,15 @@ class FileReceiver {
   void advance() {
     if (end_.concluded()) return;
     notice_old_state();
-    if (!is_verified_) return;
+    if (phase_ == Phase::verifying) return;
     const Cursor committed = stream_->committed();
-    end_.report(*stream_, committed.bytes, committed.ended ? std::optional(committed.bytes) : std::nullopt);
-    if (stream_->state() == StreamState::finished) return end_.conclude(*stream_);
+    end_.report(committed.bytes, committed.ended ? std::optional(committed.bytes) : std::nullopt);
+    if (stream_->state() == StreamState::finished) return end_.conclude();
     if (stream_->state() == StreamState::failed) {
       const std::optional<Error> error = stream_->status().error;
-      return end_.conclude(*stream_, committed.ended && error->code() == ErrorCode::peer_silent ? std::nullopt : error);
+      // The sender's last confirmation can always be lost, but the end was its word too.
+      const bool has_all = phase_ == Phase::end_received && committed.ended;
+      return end_.conclude(has_all && error->code() == ErrorCode::peer_silent ? std::nullopt : error);
     }
     while (std::optional<Message> message = stream_->receive()) store(*message);
   }
@@ -111,16 +123,22 @@ class FileReceiver {
   void store(const Message& message) {
     end_.warn_if_it_lasts();
     PiecePool::Piece* piece = nullptr;
-    if (!message.end.ended) {
+    if (message.end.ended) {
+      phase_ = Phase::end_received;
+    } else {
       piece = posted_.front();
       posted_.pop_front();
     }
-    writer_.run([this, message, kind = digest_kind()] { output_.store(message, kind); },
-                [this, piece, end = message.end] {
-                  if (piece != nullptr) post(*piece);
-                  stored_ = end;
-                  sync();
-                });
+    writer_.run(
+        [this, message, kind = digest_kind()] {
+          output_.store(message, kind);
+          note_if_whole(message.end, kind);
+        },
+        [this, piece, end = message.end] {
+          if (piece != nullptr) post(*piece);
+          stored_ = end;
+          sync();
+        });
   }
 
   /// One sync covers all that was stored before it began, and writing goes on beside it.
@@ -150,10 +168,10 @@ class FileReceiver {
   TransferEnd end_;
   OutputFile output_;
   std::unique_ptr<ReceiveStream> stream_;
-  FileThread writer_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
-  FileThread syncer_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
+  FileThread writer_{end_.loop(), end_.failure_handlers()};
+  FileThread syncer_{end_.loop(), end_.failure_handlers()};
 
-  bool is_verified_ = false;
+  Phase phase_ = Phase::verifying;
   uint64_t noted_acknowledged_ = 0;
   std::deque<PiecePool::Piece*> posted_;
   Cursor stored_;
@@ -162,10 +180,10 @@ class FileReceiver {
 
 }  // namespace
 
-Outcome receive_file(const TransferOptions& options) {
+void receive_file(const TransferOptions& options) {
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
   adopt_unnamed_receiver(options);
-  return FileReceiver(options).run(watchdog);
+  FileReceiver(options).run(watchdog);
 }
 
 }  // namespace taketurns::transfer

@@ -2,7 +2,6 @@
 
 #include "transfer/file_thread.h"
 #include "transfer/name.h"
-#include "transfer/receiver_list.h"
 #include "transfer/source_file.h"
 #include "transfer/transfer_end.h"
 #include "transfer/unnamed_state.h"
@@ -12,51 +11,49 @@ namespace {
 
 constexpr Duration kWriterCheckInterval = std::chrono::milliseconds(50);
 
-class FileSender {
+class FileSender final : private TransferEnd::Owner {
  public:
-  explicit FileSender(const SendOptions& options)
-      : options_(options),
-        source_(options.file),
-        end_(options),
-        receivers_(state_path(options, ReceiverList::kSuffix)) {
+  explicit FileSender(const SendOptions& options) : options_(options), source_(options.file), end_(*this, options) {
     open_stream({});
     const Cursor saved = stream_->queued();
     const DigestKind kind = digest_kind_of(*stream_);
     Cursor start = saved;
     if (saved.ended) {
-      const bool is_last_receiver = stream_->acknowledged().ended && stream_->peer_details().knows_receiver;
-      // A CRC cannot show that the source is still the file that was delivered, so the receiver must.
-      if (kind == DigestKind::fingerprint && (is_last_receiver || receivers_.has(options.to)))
-        end_.set_past(TransferEnd::Past::finished);
       end_.note_earlier_end();
       // From the start, the stream cannot confirm the end to the receiver before the source has been checked.
       open_stream(start = {});
-    } else {
-      receivers_.clear();
     }
     reader_.run([this, saved, kind] { source_.confirm(saved, kind); },
-                [this, start, kind] {
-                  end_.note_verified();
-                  continue_from(start, kind);
-                });
+                [this, start, kind] { continue_from(start, kind); });
   }
 
-  Outcome run(const DiskWatchdog& watchdog) {
+  void run(const DiskWatchdog& watchdog) {
     watch_for_writer();
-    end_.run(watchdog, [this] { return stream_.get(); });
+    end_.run(watchdog);
     source_.require_unchanged();  // The receiver's last check takes as long as reading the file.
-    if (stream_->state() == StreamState::finished) return Outcome::peer_heard;
-    end_.report(*stream_, source_.size(), source_.size());
-    return Outcome::no_peer_heard;
   }
 
  private:
   enum class Phase : uint8_t {
-    verifying,  ///< The source file is being checked against the position to resume from.
+    verifying,  ///< The source file is being checked against the position to resume from, or the receiver's file.
     reading,
     end_queued,
-    ending,  ///< The stream is over, and the list of receivers is being saved.
   };
+
+  Stream& stream() override { return *stream_; }
+  uint64_t file_size() const override { return source_.size(); }
+
+  void on_peers_file(const Contents& contents) override {
+    if (std::exchange(phase_, Phase::verifying) == Phase::verifying) return;
+    ++attempt_;
+    reader_.run([this, contents] { confirm(contents.end(), DigestKind::fingerprint); }, [this] { end({}); });
+  }
+
+  /// This runs on the file thread.
+  void confirm(const Cursor& place, DigestKind kind) {
+    source_.confirm(place, kind);
+    if (place.ended) end_.save_receipt(source_.confirmed());
+  }
 
   void open_stream(const std::optional<Cursor>& resume_from) {
     SenderOptions options;
@@ -74,7 +71,7 @@ class FileSender {
     ++attempt_;
     const bool sought = stream_->seek_request() == place;
     if (sought && place.bytes <= stream_->queued().bytes) unproven_place_ = place.bytes;
-    reader_.run([this, place, kind] { source_.confirm(place, kind); },
+    reader_.run([this, place, kind] { confirm(place, kind); },
                 [this, place] {
                   phase_ = place.ended ? Phase::end_queued : Phase::reading;
                   if (stream_->seek_request() == place) stream_->seek(place);
@@ -86,24 +83,16 @@ class FileSender {
 
   void advance() {
     const StreamState state = stream_->state();
-    if (end_.concluded() || phase_ == Phase::ending) return;
-    const bool is_heard = stream_->peer_details().peer_heard;
-    if (is_heard && !std::exchange(is_unlisted_, true)) lister_.run([this] { receivers_.remove(options_.to); }, [] {});
-    if (phase_ == Phase::verifying) return;
+    if (end_.concluded() || phase_ == Phase::verifying) return;
     if (stream_->seek_request()) return continue_from(*stream_->seek_request(), DigestKind::fingerprint);
-    if (state == StreamState::failed || state == StreamState::finished) return end(stream_->status().error, is_heard);
-    end_.report(*stream_, acknowledged(), source_.size());
+    if (state == StreamState::failed || state == StreamState::finished) return end(stream_->status().error);
+    end_.report(acknowledged(), source_.size());
     if (state != StreamState::opening) read_ahead();
   }
 
-  /// What an earlier run delivered counts only if nobody has answered.
-  void end(std::optional<Error> error, bool is_heard) {
-    phase_ = Phase::ending;
-    if (error && error->code() == ErrorCode::peer_silent && end_.past() == TransferEnd::Past::finished && !is_heard)
-      error.reset();
-    if (!error) end_.report(*stream_, source_.size(), source_.size());
-    lister_.run([this, error] { error ? receivers_.remove(options_.to) : receivers_.add(options_.to); },
-                [this, error] { end_.conclude(*stream_, error); });
+  void end(const std::optional<Error>& error) {
+    if (!error) end_.report(source_.size(), source_.size());
+    end_.conclude(error);
   }
 
   /// Returns the bytes to report as acknowledged. It excludes what the receiver has or may have lost, until that is
@@ -121,10 +110,14 @@ class FileSender {
     }
     if (next_read_ < source_.size() || phase_ == Phase::end_queued) return;
     phase_ = Phase::end_queued;
-    reader_.run([this] { source_.confirm_end(); },
-                [this, attempt = attempt_] {
-                  if (still_wanted(attempt)) stream_->finish();
-                });
+    reader_.run(
+        [this] {
+          source_.confirm_end();
+          end_.save_receipt(source_.confirmed());
+        },
+        [this, attempt = attempt_] {
+          if (still_wanted(attempt)) stream_->finish();
+        });
   }
 
   bool begin_burst() {
@@ -167,7 +160,7 @@ class FileSender {
     try {
       source_.require_no_writer();
     } catch (const Error& error) {
-      return end_.abort(*stream_, error);
+      return end_.abort(error);
     }
     end_.transport().call_at(end_.transport().now() + kWriterCheckInterval, [this] { watch_for_writer(); });
   }
@@ -181,12 +174,9 @@ class FileSender {
   PiecePool pool_;
   uint64_t held_bytes_ = 0;  // Bytes that are queued and not yet committed.
   TransferEnd end_;
-  ReceiverList receivers_;
   std::unique_ptr<SendStream> stream_;
-  FileThread reader_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
-  FileThread lister_{end_, [this](const Error& error) { end_.abort(*stream_, error); }};
+  FileThread reader_{end_.loop(), end_.failure_handlers()};
 
-  bool is_unlisted_ = false;
   uint64_t unproven_place_ = 0;  // The position of a receiver that fell behind, which it may not have synced yet.
   Phase phase_ = Phase::verifying;
   uint64_t attempt_ = 0;  // This grows with each seek, so that reads from before the seek are discarded.
@@ -198,11 +188,11 @@ class FileSender {
 
 }  // namespace
 
-Outcome send_file(const SendOptions& options) {
+void send_file(const SendOptions& options) {
   if (options.burst <= Bytes(0)) throw Error(ErrorCode::invalid_argument, "a burst must hold at least one byte");
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
   adopt_unnamed_sender(options);
-  return FileSender(options).run(watchdog);
+  FileSender(options).run(watchdog);
 }
 
 }  // namespace taketurns::transfer

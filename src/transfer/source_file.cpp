@@ -32,7 +32,7 @@ void SourceFile::confirm(const Cursor& place, DigestKind kind) {
 
 void SourceFile::read(std::span<std::byte> bytes) {
   file_.read(place_.bytes, bytes);
-  require_unchanged();
+  require_same_stamp();
   place_.bytes += bytes.size();
   place_.digest = extend_digest(DigestKind::fingerprint, place_.digest, bytes);
 }
@@ -63,6 +63,11 @@ void SourceFile::require_stated_length() const {
 }
 
 void SourceFile::require_unchanged() const {
+  file_.revalidate();
+  require_same_stamp();
+}
+
+void SourceFile::require_same_stamp() const {
   if (file_.stamp() != opened_as_ || !file_.is_still_at_its_path()) fail_as_changed();
 }
 

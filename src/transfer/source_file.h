@@ -1,6 +1,7 @@
 #pragma once
 
 #include "taketurns/stream.h"
+#include "transfer/file_digest.h"
 #include "transfer/read_lease.h"
 
 namespace taketurns::transfer {
@@ -15,6 +16,8 @@ class SourceFile {
   void confirm(const Cursor& place, DigestKind kind);
   /// Reads on from the position that was last confirmed.
   void read(std::span<std::byte> bytes);
+  /// All that lies before the next read.
+  Contents confirmed() const { return {place_.bytes, place_.digest}; }
   /// After the last read, throws unless the file still is what was read.
   void confirm_end();
   /// Throws if the file's size or time has changed, or its name no longer leads to it.
@@ -24,6 +27,7 @@ class SourceFile {
   void require_no_writer();
 
  private:
+  void require_same_stamp() const;
   void require_stated_length() const;
   [[noreturn]] void fail_as_changed(std::string_view how = "changed") const;
 

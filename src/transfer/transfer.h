@@ -37,14 +37,10 @@ struct SendOptions : TransferOptions {
   Duration every{};  ///< From the start of one burst to the start of the next.
 };
 
-enum class Outcome : uint8_t {
-  peer_heard,
-  no_peer_heard,  ///< The state folder says that the transfer had finished.
-};
-
-/// Returns once the whole file is acknowledged. Throws Error.
-Outcome send_file(const SendOptions& options);
-/// Returns once the whole file is on disk, and the sender has confirmed that or the timeout has passed. Throws Error.
-Outcome receive_file(const TransferOptions& options);
+/// Both succeed only on the peer's word in this run, whatever the state folder says. They throw Error.
+/// This returns once the receiver has said that it has the whole file.
+void send_file(const SendOptions& options);
+/// Returns once the whole file is on disk, and the sender has confirmed that or the timeout has passed.
+void receive_file(const TransferOptions& options);
 
 }  // namespace taketurns::transfer

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "transfer/name.h"
+
 namespace taketurns::transfer {
 namespace {
 
@@ -14,9 +16,8 @@ constexpr Duration kBriefTelling = 1s;
 /// After its last words, an end stays for this long. A sender that has missed them asks again a few times meanwhile.
 constexpr Duration kSendersLinger = 20ms;
 constexpr Duration kReceiversLinger = 150ms;
-/// A finished end waits this long for a peer that was started with it, and may have lost its file. The whole timeout
-/// would outlast the patience of the next transfer's peer.
-constexpr Duration kFinishedEndsWait = 3s;
+/// How often a sender speaks to the receiver of another transfer. Each finished file of a batch takes a few rounds.
+constexpr Duration kIntroductionInterval = 20ms;
 
 EventLoop open_loop(const EndpointOptions& options) {
   const DiskCall call("open", options.state_folder.native());
@@ -25,29 +26,47 @@ EventLoop open_loop(const EndpointOptions& options) {
 
 }  // namespace
 
-TransferEnd::TransferEnd(const SendOptions& sender) : TransferEnd(sender, Role::sender, sender.to) {}
+TransferEnd::TransferEnd(Owner& owner, const SendOptions& sender)
+    : TransferEnd(owner, sender, Role::sender, sender.to) {}
 
-TransferEnd::TransferEnd(const TransferOptions& receiver) : TransferEnd(receiver, Role::receiver, {}) {
-  introduction_.listen();
+TransferEnd::TransferEnd(Owner& owner, const TransferOptions& receiver)
+    : TransferEnd(owner, receiver, Role::receiver, {}) {
+  introduction_->listen();
 }
 
-TransferEnd::TransferEnd(const TransferOptions& options, Role role, std::string to)
+TransferEnd::TransferEnd(Owner& owner, const TransferOptions& options, Role role, std::string to)
     : loop_(open_loop(options.endpoint)),
+      owner_(owner),
       options_(options),
       role_(role),
       to_(std::move(to)),
-      started_(transport().awake()),
-      introduction_(transport(), options.name, [this](const OtherTransfer& other) { other_ = other; }) {}
+      id_(transfer_id(options.name)),
+      run_(random_id()),
+      receipts_(options.endpoint.state_folder, role == Role::sender ? "sent" : "received"),
+      finished_(id_, receipts_, loop_, failure_handlers()) {
+  introduction_.emplace(
+      transport(), [this] { return own_statement(); }, [this](const Statement& other) { hear(other); });
+}
+
+FileThread::Handlers TransferEnd::failure_handlers() {
+  return {.on_error = [this](const Error& error) { abort(error); },
+          .on_lack_of_memory =
+              [this] {
+                lacks_memory_ = true;
+                loop_.stop();
+              }};
+}
 
 void TransferEnd::set_stream_options(StreamOptions& stream, std::function<void()> on_change) const {
   stream.durable = true;
   stream.seekable = true;
+  stream.accepts_new_peer = true;  // The name and the compared bytes show whose file it holds.
   stream.timeout = options_.timeout;
   stream.on_change = std::move(on_change);
 }
 
-void TransferEnd::report(const Stream& stream, uint64_t acknowledged, std::optional<uint64_t> size) {
-  StreamStatus status = stream.status();
+void TransferEnd::report(uint64_t acknowledged, std::optional<uint64_t> size) {
+  StreamStatus status = owner_.stream().status();
   const std::tuple news(acknowledged, status.state, status.stall_cause);
   if (std::exchange(reported_, news) != news) options_.on_progress({acknowledged, size, std::move(status)});
 }
@@ -59,47 +78,56 @@ void TransferEnd::warn_if_it_lasts() {
   });
 }
 
-void TransferEnd::set_past(Past past) {
-  past_ = past;
-  if (past == Past::finished) introduction_.note_finished();
-}
-
-void TransferEnd::conclude(const Stream& stream, const std::optional<Error>& error) {
+void TransferEnd::conclude(const std::optional<Error>& error) {
   if (std::exchange(concluded_, true)) return;
-  introduction_.note_finished();
-  if (error) error_ = explained(*error, stream.peer_details().peer_heard);
-  stop_once_told(stream, transport().now());
+  introduction_.reset();
+  if (error) error_ = explained(*error);
+  if (!error && owner_.stream().state() != StreamState::finished) return loop_.stop();  // A peer would attach in vain.
+  stop_once_told(transport().now());
 }
 
-Error TransferEnd::explained(const Error& error, bool is_heard) const {
-  if (error.code() != ErrorCode::peer_silent || (!other_ && (is_heard || options_.key_advice.empty()))) return error;
-  if (!other_) return {error.code(), fmt::format("{}. The keys may differ. {}", error.what(), options_.key_advice)};
-  const std::string peer = role_ == Role::sender ? "the receiver at " + to_ : "the sender that called";
-  return {ErrorCode::diverged,
-          fmt::format("this transfer is named {:?}, but {} belongs to another transfer, named {:?}", options_.name,
-                      peer, other_->name)};
-}
-
-// Transfers use an address in turn, so an unfinished end of another one shows that this one's peer is not running.
-// A finished one is no such sign, since its script may be about to start this transfer.
-void TransferEnd::look_for_peer(const Stream& stream) {
-  if (concluded_) return;
-  const bool is_heard = stream.peer_details().peer_heard;
-  if (stream.state() == StreamState::flowing) return other_.reset();
-  role_ == Role::sender ? introduction_.offer(to_) : introduction_.listen();
-  if (is_heard || !is_verified_) return;
-  const bool has_waited = past_ == Past::finished && transport().awake() - started_ >= kFinishedEndsWait;
-  if (has_waited || (past_ != Past::unfinished && other_ && other_->is_unfinished)) {
-    concluded_ = true;
-    loop_.stop();  // If this end lingered, a peer could attach to it in vain.
+Error TransferEnd::explained(const Error& error) const {
+  if (error.code() != ErrorCode::peer_silent) return error;
+  const std::string_view past =
+      has_earlier_end_ ? ". An earlier run had finished this transfer. To confirm that, run both ends again" : "";
+  if (!other_ || finished_.answer_for(*other_).is_progress()) {
+    const bool doubts_key = !other_ && !owner_.stream().peer_details().peer_heard && !options_.key_advice.empty();
+    const std::string advice = doubts_key ? ". The keys may differ. " + options_.key_advice : "";
+    return {error.code(), fmt::format("{}{}{}", error.what(), past, advice)};
   }
+  const std::string peer = role_ == Role::sender ? "the receiver at " + to_ : "the sender that called";
+  const bool has_changed = other_->answer.run == run_ && other_->answer.kind == Answer::Kind::changed;
+  return {ErrorCode::diverged,
+          fmt::format("this transfer is named {:?}, but {} belongs to another transfer, named {:?}{}{}", options_.name,
+                      peer, other_->name, has_changed ? ". Its file of this one is missing or has changed" : "", past)};
 }
 
-// A peer that has never been heard will fail at its timeout in any case, unless it has an earlier end to rely on. A
-// sender leaves without a word once it has been told, so a receiver cannot wait for proof of that.
-void TransferEnd::stop_once_told(const Stream& stream, Time since) {
+Statement TransferEnd::own_statement() const {
+  return {id_, run_, owner_.file_size(), other_ ? finished_.answer_for(*other_) : Answer{}, options_.name};
+}
+
+void TransferEnd::hear(const Statement& other) {
+  if (other.transfer == id_) return other_.reset();
+  other_ = other;
+  finished_.consider(other);
+  Stream& stream = owner_.stream();
+  if (stream.state() != StreamState::opening && stream.state() != StreamState::stalled) return;
+  const Answer answer = other.answer.run == run_ ? other.answer : Answer{};
+  if (answer.is_progress() || finished_.answer_for(other).is_progress()) stream.restart_timeout();
+  if (answer.kind == Answer::Kind::intact) owner_.on_peers_file({owner_.file_size(), answer.digest});
+}
+
+void TransferEnd::look_for_peer() {
+  if (concluded_) return;
+  if (owner_.stream().state() == StreamState::flowing) return other_.reset();
+  if (role_ == Role::sender) introduction_->offer(to_);
+}
+
+// A peer that has never been heard will fail at its timeout in any case, but after an earlier end it should learn why.
+// A sender leaves without a word once it has been told, so a receiver cannot wait for proof of that.
+void TransferEnd::stop_once_told(Time since) {
   const Time now = transport().now();
-  const PeerDetails peer = stream.peer_details();
+  const PeerDetails peer = owner_.stream().peer_details();
   const bool is_brief = now < since + kBriefTelling;
   const bool is_worth_waiting = peer.peer_heard ? role_ == Role::sender : has_earlier_end_;
   if (!peer.is_telling_peer || !(is_brief || is_worth_waiting)) {
@@ -110,30 +138,25 @@ void TransferEnd::stop_once_told(const Stream& stream, Time since) {
     options_.on_warning(fmt::format("the transfer has failed, and this end waits up to {} to tell the other",
                                     to_string(options_.timeout)));
   }
-  transport().call_at(now + kTellingCheckInterval, [this, &stream, since] { stop_once_told(stream, since); });
+  transport().call_at(now + kTellingCheckInterval, [this, since] { stop_once_told(since); });
 }
 
-void TransferEnd::abort(Stream& stream, const Error& error) {
+void TransferEnd::abort(const Error& error) {
   if (concluded_) return;
+  Stream& stream = owner_.stream();
   if (stream.state() != StreamState::failed && stream.state() != StreamState::finished) stream.abort(error.what());
-  conclude(stream, error);
+  conclude(error);
 }
 
-void TransferEnd::stop_for_lack_of_memory() {
-  lacks_memory_ = true;
-  loop_.stop();
+void TransferEnd::tick(const DiskWatchdog& watchdog) {
+  owner_.stream().report_disk_wait(watchdog.longest_wait());
+  look_for_peer();
+  const Duration interval = other_ ? kIntroductionInterval : DiskWatchdog::kInterval;
+  transport().call_at(transport().now() + interval, [&] { tick(watchdog); });
 }
 
-void TransferEnd::tick(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream) {
-  if (Stream* open = stream()) {
-    open->report_disk_wait(watchdog.longest_wait());
-    look_for_peer(*open);
-  }
-  transport().call_at(transport().now() + DiskWatchdog::kInterval, [&] { tick(watchdog, stream); });
-}
-
-void TransferEnd::run(const DiskWatchdog& watchdog, const std::function<Stream*()>& stream) {
-  tick(watchdog, stream);
+void TransferEnd::run(const DiskWatchdog& watchdog) {
+  tick(watchdog);
   loop_.run();
   if (error_) throw Error(*error_);
   if (lacks_memory_) throw Error(out_of_memory_);

@@ -7,24 +7,20 @@
 #include "transfer/disk_watchdog.h"
 #include "transfer/name.h"
 #include "transfer/output_claim.h"
-#include "transfer/receiver_list.h"
 
 namespace taketurns::transfer {
 namespace {
 
 constexpr char kUnnamedStream[] = "file";
 
-/// Returns whether `to` exists afterwards.
-bool move_if_there(const std::filesystem::path& from, const std::filesystem::path& to) {
+void move_if_there(const std::filesystem::path& from, const std::filesystem::path& to) {
   if (::access(from.c_str(), F_OK) == 0 && ::rename(from.c_str(), to.c_str()) != 0) {
     throw errno_error("cannot rename " + from.string(), ErrorCode::storage);
   }
-  return ::access(to.c_str(), F_OK) == 0;
 }
 
 // A state file's checksums cover its name, so it is saved again and not renamed. The old one goes last.
-void adopt(const TransferOptions& options, std::string_view role,
-           const std::function<void(const Cursor&)>& move_other_files) {
+void adopt(const TransferOptions& options, std::string_view role, const std::function<void()>& move_other_files) {
   const DiskCall call("open", options.endpoint.state_folder.native());
   const std::filesystem::path path = options.endpoint.state_folder / CursorFile::name_for(kUnnamedStream, role);
   if (::access(path.c_str(), F_OK) != 0) return;
@@ -37,7 +33,7 @@ void adopt(const TransferOptions& options, std::string_view role,
   const CursorFile unnamed(&disk, path.filename(), require_success);
   CursorFile named(&disk, state_path(options, role).filename(), require_success);
   if (named.saved() == SavedState{}) {
-    move_other_files(unnamed.saved().cursor);
+    move_other_files();
     named.save(unnamed.saved());
   }
   while (named.is_writing()) {
@@ -51,16 +47,11 @@ void adopt(const TransferOptions& options, std::string_view role,
 }  // namespace
 
 void adopt_unnamed_sender(const SendOptions& options) {
-  adopt(options, "sender", [&](const Cursor& cursor) {
-    const std::filesystem::path list = state_path(options, ReceiverList::kSuffix);
-    const bool has_list = move_if_there(options.endpoint.state_folder / "finished.receivers", list);
-    // Release 0.1 saved no address, so its folder takes that from this run too.
-    if (!has_list && cursor.ended) ReceiverList(list).add(options.to);
-  });
+  adopt(options, "sender", [] {});
 }
 
 void adopt_unnamed_receiver(const TransferOptions& options) {
-  adopt(options, "receiver", [&](const Cursor&) {
+  adopt(options, "receiver", [&] {
     move_if_there(options.endpoint.state_folder / "output.claim", state_path(options, OutputClaim::kSuffix));
   });
 }

@@ -14,17 +14,17 @@ def script():
     for name in ("first", "second"):
         Path(name).write_bytes(os.urandom(MB))
     receiver, sender = (
-        recv("--name=first", out="first.copy", state="recv-first"),
-        send("--name=first", file="first", state="send-first"),
+        recv("--name=first", out="first.copy"),
+        send("--name=first", file="first"),
     )
     if sender.child.wait() != 0:
         cannot("a plain transfer failed")
     if not CONTROL:
         receiver.kill()
-        receiver = recv("--name=first", out="first.copy", state="recv-first")
-    sender = send("--name=second", file="second", state="send-second")
+        receiver = recv("--name=first", out="first.copy")
+    sender = send("--name=second", file="second")
     first = receiver.wait()
-    codes = first, recv("--name=second", out="second.copy", state="recv-second").wait(), sender.wait()
+    codes = first, recv("--name=second", out="second.copy").wait(), sender.wait()
     return any(codes), f"the first recv, the second recv and the second send exited {codes}: {receiver.err}"
 
 

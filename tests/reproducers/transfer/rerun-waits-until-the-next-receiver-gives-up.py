@@ -1,8 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """F2 and F4: a script sends one file to each of two receivers, is killed in the second transfer, and is run again at
-once. The first `send` is finished and alone, so it now waits for the whole timeout (FileSender::end), where release 0.2
-took 1 s. The second receiver, which has the same timeout, gives up meanwhile, and both of its ends fail with
-`peer_silent`. CONTROL=1 leaves the finished transfer out of the rerun."""
+once, with the first receiver. If the finished `send` took its whole timeout, the second receiver would give up meanwhile,
+and both of its ends would fail with `peer_silent`. CONTROL=1 leaves the finished transfer out of the rerun."""
 
 import os
 import time
@@ -29,7 +28,7 @@ def script():
     until(lambda: sender.acked > 0, "part of the file was acknowledged")
     sender.kill()
     time.sleep(0.5)
-    if not CONTROL and send(9000).wait() != 0:
+    if not CONTROL and [process.wait() for process in (recv(9000), send(9000))] != [0, 0]:
         cannot("the finished send failed")
     codes = send(9001).wait(), receiver.wait()
     return codes != (0, 0), f"the second send and recv exited {codes}: {receiver.err}"

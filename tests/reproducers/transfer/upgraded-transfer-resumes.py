@@ -1,13 +1,11 @@
 #!/usr/bin/env -S python3 -B
 """Any earlier release (OLD_TAKETURNS) begins or finishes a transfer, and either state may then be lost. This build must
-complete it under a name, and an end that had finished must exit 0 alone, unless its release left it only a CRC.
+complete it under a name, and an end that had finished must fail alone, since only its peer can confirm that.
 CONTROL=1 begins it on this build."""
 
 import itertools
 import os
-import re
 import shutil
-import subprocess
 from pathlib import Path
 
 from lib.rig import CONTROL, MB, PROGRAM, Process, cannot, play, recv, send, until
@@ -25,15 +23,11 @@ def begin(is_finished):
         end.wait() if is_finished else end.kill()
 
 
-def code_alone():
-    return 1 if re.search(r"\b0\.[12]\.", subprocess.check_output([OLD, "--version"], text=True)) else 0
-
-
 def resumes(is_finished, lost):
     begin(is_finished)
     if lost:
         shutil.rmtree(f"{lost}-state")
-    elif is_finished and any(end().wait() != code_alone() for end in (send, recv)):
+    elif is_finished and any(end().wait() != 1 for end in (send, recv)):
         return False
     ends = recv(), send()
     return [end.wait() for end in ends] == [0, 0] and Path("copy").read_bytes() == Path("data").read_bytes()

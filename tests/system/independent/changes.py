@@ -62,8 +62,7 @@ def trial(rig: Rig, change: str, whole: bool, wiped: tuple[str, ...]) -> None:
     errors = "".join((folder / f"second-{end}.err").read_text() for end in ("send", "recv"))
     codes = [child.returncode for child in children]
     same = out.read_bytes() == source.read_bytes()
-    had_finished = whole and "send" not in wiped
-    rig.expect(codes[0] != 0 or same or had_finished, f"{name}: send exited 0, and the files differ")
+    rig.expect(0 not in codes or same, f"{name}: an end exited 0, and the files differ")
     if refused and not (change == "source grown" and wiped):
         rig.expect("diverged" in errors and out.read_bytes() == before, f"{name}: not refused: {codes} {errors}")
     elif not refused:

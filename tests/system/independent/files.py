@@ -212,9 +212,8 @@ def check(rig: Rig, routed: bool = False) -> None:
             transfer = Transfer(rig, source, relay, direct=rig.counts["transfers"] % 3 == 2)
             transfer.play()
             if not rig.faults and rig.counts["transfers"] == 1:
-                written = transfer.out.stat().st_mtime_ns
                 for end in transfer.ends:
                     replace_folder(transfer.state[end], None)
                     transfer.ends[end] = transfer.start(end)
                 rig.expect(wait_for(transfer.revive, 40), "no end after both states were lost")
-                rig.expect(transfer.out.stat().st_mtime_ns == written, "acknowledged bytes were written again")
+                rig.expect(filecmp.cmp(source, transfer.out, shallow=False), "writing the output again changed it")

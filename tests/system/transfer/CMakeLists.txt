@@ -12,6 +12,9 @@ foreach(script IN ITEMS
         moved-output-cannot-resume old-receiver-state-overwrites-the-output
         output-removed-during-last-check send-succeeds-before-output-is-checked source-changed-in-step-is-torn
         source-on-tmpfs-changed-in-step-is-torn late-kill-of-recv-fails-a-batch
+        finished-recv-succeeds-before-a-new-version-comes finished-send-succeeds-across-a-short-cut
+        finished-send-succeeds-while-another-file-is-received guides-loop-succeeds-after-a-failed-transfer
+        old-name-overwrites-a-finished-transfer restored-states-let-recv-overwrite-an-edit
         late-replacement-gets-the-wrong-file-of-a-batch
         source-replaced-by-rename-passes state-and-key-are-open-to-other-users unread-output-stops-the-transfer)
   taketurns_reproducer(transfer transfer/${script}.py)
@@ -27,8 +30,13 @@ taketurns_reproducer(transfer transfer/power-cut-during-a-repair-cannot-resume.p
 taketurns_reproducer(transfer transfer/upgraded-file-with-own-checksums-passes.py)
 taketurns_reproducer(transfer transfer/small-state-disk-cannot-resume-after-garbage.py SKIP_RETURN_CODE 2)
 
-# This one needs root and a loop device, and is skipped without them.
-taketurns_reproducer(transfer transfer/resume-after-a-disk-error-leaves-a-hole.py SKIP_RETURN_CODE 2)
+# These need root and a loop device or FUSE, and are skipped without them.
+foreach(script IN ITEMS
+        cached-copy-passes-for-a-finished-output mapped-output-keeps-a-hole-after-a-disk-error
+        recv-cannot-resume-after-a-disk-error-on-plain-ext4 resume-after-a-disk-error-leaves-a-hole
+        writer-on-another-host-tears-the-source)
+  taketurns_reproducer(transfer transfer/${script}.py SKIP_RETURN_CODE 2)
+endforeach()
 
 # A sanitizer's own allocations would meet the limit on memory first.
 if(NOT TAKETURNS_SANITIZE)

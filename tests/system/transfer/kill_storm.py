@@ -6,6 +6,7 @@ import collections
 import contextlib
 import os
 import random
+import re
 import signal
 import tempfile
 import time
@@ -16,6 +17,7 @@ from loop_disk import LoopDisk
 
 ENDS = ("send", "recv")
 MAX_SIGNALS_A_FILE = 25
+LEFT_ALONE = "peer_silent: .*earlier run had finished"
 
 
 def lose_unsynced_output(transfer, draw):
@@ -75,6 +77,7 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
 
     ends = {end: start(end) for end in ENDS}
     stopped_unattached = set()
+    restarted = set()
     killed = {}  # One may have exited just before the signal, and its outcome can be read only once.
     for _ in range(max_signals):
         time.sleep(draw.expovariate(1 / 0.04))
@@ -96,6 +99,7 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
             counts["SIGSTOP"] += 1
         elif killed.setdefault(ends[end], kill(ends[end]))[0] == -signal.SIGKILL:
             counts["SIGKILL"] += 1
+            restarted.add(end)
             if disks:
                 disks[end].cut_power()
                 counts["power cuts"] += 1
@@ -106,8 +110,16 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
             check_acknowledged_bytes(transfer)
             ends[end] = start(end)
     wait_until(rerun_fenced, "the ends that were stopped")
-    for end, process in ends.items():
-        code, errors = outcome(process)
+    results = {end: killed.get(process) or outcome(process) for end, process in ends.items()}
+    for end, peer in (ENDS, ENDS[::-1]):
+        # An end that was killed as it finished has lost its peer, whose word it needs. So both are run again.
+        code, errors = results[end]
+        if code == 1 and end in restarted and results[peer][0] == 0 and re.search(LEFT_ALONE, errors):
+            counts["finished ends left alone"] += 1
+            ends = {each: start(each) for each in ENDS}
+            results = {each: outcome(process) for each, process in ends.items()}
+            break
+    for end, (code, errors) in results.items():
         assert code == 0, f"{end} exited with {code}: {errors}"
     transfer.check_complete()
     counts.update(files=1, bytes=size, acknowledgements=sum(event == "acked" for event, _ in transfer.events()))

@@ -20,13 +20,11 @@ class Batches(TransferTest):
         return other
 
     def stay_apart(self, sending, receiving, finished=None):
-        """Runs the ends of two transfers. That of the `finished` one exits 0, and any other gives both names."""
+        """Runs the ends of two transfers. Each gives both names, and the `finished` one says that it was."""
         receiver, sender = receiving.recv("--timeout", "3s"), sending.send("--timeout", "3s")
         for end, own, other in ((sender, sending, receiving), (receiver, receiving, sending)):
-            if own is finished:
-                self.assertRegex(self.succeeds(end), "no (sender|receiver) was heard")
-            else:
-                self.fails(end, f'diverged: .*"{own.name}".*another transfer.*"{other.name}"')
+            past = ".*earlier run had finished" if own is finished else ""
+            self.fails(end, f'diverged: .*"{own.name}".*another transfer.*"{other.name}"{past}')
 
     def next_at_the_same_paths(self, **changes):
         other = copy.copy(self.transfer)
@@ -58,7 +56,7 @@ class Batches(TransferTest):
         time.sleep(0.5)  # They hear each other meanwhile.
         kill(before)
         self.succeeds(self.transfer.recv())
-        self.assertNotIn("heard", self.succeeds(sender))
+        self.succeeds(sender)
         self.transfer.check_complete()
 
     def test_unfinished_transfer(self):
@@ -154,5 +152,5 @@ class Batches(TransferTest):
     def test_new_state_folder_for_the_same_output_resumes(self):
         self.interrupt_at(1_000_000)
         self.transfer.recv_state = self.transfer.folder / "new-state"
-        self.completes()
+        self.completes_by_writing_from(0)
         self.refuses_the_next_receiver_at_its_path(finished=self.transfer)

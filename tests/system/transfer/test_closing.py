@@ -8,15 +8,18 @@ from transfer_test import SIZE, TransferTest, flip_byte
 
 
 class Closing(TransferTest):
-    def test_finished_ends_need_no_peer(self):
+    def test_finished_ends_need_their_peer(self):
         self.completes()
-        self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1s")), "no receiver was heard")
-        self.assertRegex(self.succeeds(self.transfer.recv("--timeout", "1s")), "no sender was heard")
+        self.fails_alone(self.transfer.send)
+        self.fails_alone(self.transfer.recv)
         self.completes()
+
+    def test_finished_ends_of_an_empty_file_need_their_peer(self):
+        self.transfer.fill(0)
+        self.test_finished_ends_need_their_peer()
 
     def test_finished_state_is_no_proof_for_another_receiver(self):
         self.completes()
-        first = self.transfer.listen
         self.transfer.move_receiver()
         self.transfer.out.unlink()
         shutil.rmtree(self.transfer.recv_state)
@@ -24,13 +27,9 @@ class Closing(TransferTest):
         self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
         self.assertEqual(self.transfer.events(), [])
         sender = self.transfer.send("--burst", "700KB")
-        time.sleep(1.5)  # Longer than a finished sender listens.
         self.succeeds(self.transfer.recv())
-        self.assertNotIn("heard", self.succeeds(sender))
+        self.succeeds(sender)
         self.transfer.check_complete()
-        for address in (self.transfer.listen, first):
-            self.transfer.listen = address
-            self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1500ms")), "no receiver was heard")
 
     def test_finished_state_is_no_proof_once_the_receiver_has_lost_the_file(self):
         self.completes()
@@ -40,29 +39,13 @@ class Closing(TransferTest):
         self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
         self.completes()
 
-    def test_finished_state_that_does_not_name_the_receiver_asks_it(self):
-        self.completes()
-        first = self.transfer.listen
-        self.transfer.move_receiver()
-        self.completes()
-        self.transfer.listen = first
-        (self.transfer.send_state / self.transfer.state_file("delivered")).unlink()
-        self.fails(self.transfer.send("--timeout", "1500ms"), "peer_silent")
-        self.completes()
-        self.succeeds(self.transfer.send("--timeout", "1500ms"))
-
-    def test_earlier_releases_finished_state_counts_only_for_a_listed_receiver(self):
+    def test_earlier_releases_list_of_receivers_is_no_proof(self):
         self.transfer.source.write_bytes(bytes(index * 7 % 251 for index in range(3000)))
         self.transfer.send_state.mkdir()
         old = OLD_STATE / "4e64cbff-finished.sender"
         shutil.copy(old, self.transfer.send_state / f"{b'file'.hex()}.sender")
-        listed = self.transfer.listen
-        (self.transfer.send_state / "finished.receivers").write_text("{}:{}\n".format(*listed))
-        self.transfer.move_receiver()
-        self.fails(self.transfer.send("--timeout", "1s"), "peer_silent")
-        self.assertEqual(self.transfer.events(), [])
-        self.transfer.listen = listed
-        self.assertRegex(self.succeeds(self.transfer.send("--timeout", "1s")), "no receiver was heard")
+        (self.transfer.send_state / "finished.receivers").write_text("{}:{}\n".format(*self.transfer.listen))
+        self.fails_alone(self.transfer.send)
 
     def finish_under(self, release):
         """Returns the file that was delivered, and another with the same CRC-64."""
@@ -89,7 +72,7 @@ class Closing(TransferTest):
                 for process in [transfer.recv(), transfer.send()]:
                     self.fails(process, "diverged|aborted")
 
-    def test_ends_that_finished_with_a_crc_confirm_each_other_once(self):
+    def test_ends_that_finished_with_a_crc_confirm_each_other(self):
         transfer = self.transfer
         for release in ("20deb52", "1d80f44"):
             data, _ = self.finish_under(release)
@@ -97,8 +80,8 @@ class Closing(TransferTest):
             transfer.out.write_bytes(data)
             for process in [transfer.recv(), transfer.send()]:
                 self.succeeds(process)
-            self.assertRegex(self.succeeds(transfer.send("--timeout", "1s")), "no receiver was heard")
-            self.assertRegex(self.succeeds(transfer.recv("--timeout", "1s")), "no sender was heard")
+            self.fails_alone(transfer.send)
+            self.fails_alone(transfer.recv)
             self.assertEqual(transfer.out.read_bytes(), data)
 
     def test_finished_state_is_no_proof_once_the_receiver_has_refused(self):
@@ -136,17 +119,24 @@ class Closing(TransferTest):
         self.fails(self.transfer.recv(), "diverged: .*out holds other data")
         self.fails(sender, "aborted: .*out holds other data")
 
+    def run_with_a_cut(self, passed):
+        """Returns the exit codes of recv and send, if the link is cut after that many packets."""
+        relay, budget = self.transfer.relay, iter(range(passed))
+        relay.alter = lambda packet, _: [] if next(budget, None) is None else [packet]
+        ends = [self.transfer.recv("--timeout", "300ms"), self.transfer.send("--timeout", "300ms")]
+        codes = [outcome(end)[0] for end in ends]
+        relay.alter = lambda packet, _: [packet]
+        if 0 in codes:
+            self.assertEqual(self.transfer.out.read_bytes(), self.transfer.source.read_bytes(), (passed, codes))
+        return codes
+
     def test_cut_at_each_of_the_last_packets(self):
         """Each end either finishes or times out, and those that timed out finish when both are run again."""
         self.transfer.fill(10)
-        relay = self.transfer.through_relay()
+        self.transfer.through_relay()
         for passed in range(100):
-            budget = iter(range(passed))
-            relay.alter = lambda packet, _, budget=budget: [] if next(budget, None) is None else [packet]
-            ends = [self.transfer.recv("--timeout", "300ms"), self.transfer.send("--timeout", "300ms")]
-            codes = [outcome(end)[0] for end in ends]
+            codes = self.run_with_a_cut(passed)
             self.assertIn(codes, ([1, 1], [0, 1], [0, 0]))
-            relay.alter = lambda packet, _: [packet]
             if codes == [0, 0]:
                 return self.transfer.check_complete()
             self.completes()
@@ -155,3 +145,12 @@ class Closing(TransferTest):
             self.transfer.out.unlink()
             self.forget_log()
         self.fail("ten bytes took more than 100 packets")
+
+    def test_no_cut_lets_a_finished_end_succeed_with_another_version(self):
+        self.transfer.fill(10)
+        self.transfer.through_relay()
+        self.completes()
+        self.transfer.fill(10, seed=2)
+        for passed in range(20):
+            shutil.rmtree(self.transfer.send_state)  # So the sender attaches before it knows of the change.
+            self.assertEqual(self.run_with_a_cut(passed), [1, 1])

@@ -4,7 +4,7 @@ import os
 import shutil
 import subprocess
 
-from harness import OLD_STATE, PROGRAM, kill
+from harness import OLD_STATE, PROGRAM, kill, outcome
 from transfer_test import SIZE, TransferTest
 
 
@@ -56,7 +56,7 @@ class Names(TransferTest):
             self.forget_log()
         for self.transfer.name in names:
             self.transfer.fill(1000, seed=names.index(self.transfer.name))
-            self.assertIn("no receiver was heard", self.succeeds(self.transfer.send("--timeout", "300ms")))
+            self.fails_alone(self.transfer.send, "300ms")
 
     def test_long_names_that_differ_only_at_their_start_stay_apart(self):
         self.transfer.name = "a" + "x" * 300
@@ -82,23 +82,17 @@ class Names(TransferTest):
         first, self.transfer.name = self.transfer.name, "next"
         os.truncate(self.transfer.source, 500_000)
         os.truncate(self.transfer.source, SIZE)
+        self.transfer.note_lost_cursor()
         self.receiver_refuses("diverged: .*out holds other data")
         self.transfer.name = first
         self.transfer.fill(SIZE)
         self.completes()
-
-    def test_finished_ends_do_not_wait_out_their_timeout(self):
-        self.completes()
-        self.assertIn("no receiver was heard", self.succeeds(self.transfer.send("--timeout", "1000s")))
-        self.assertIn("no sender was heard", self.succeeds(self.transfer.recv("--timeout", "1000s")))
 
     def test_an_unnamed_state_takes_the_first_name_only(self):
         self.transfer.out.write_bytes(bytes(index * 7 % 251 for index in range(3000)))
         self.transfer.recv_state.mkdir()
         shutil.copy(OLD_STATE / "4e64cbff-finished.receiver", self.transfer.recv_state / f"{b'file'.hex()}.receiver")
         for self.transfer.name in ("first", "file", "first"):
-            receiver = self.transfer.recv("--timeout", "1s")
-            if self.transfer.name == "first":
-                self.assertIn("no sender was heard", self.succeeds(receiver))
-            else:
-                self.fails(receiver, "peer_silent")
+            code, errors = outcome(self.transfer.recv("--timeout", "1s"))
+            self.assertEqual((code, "peer_silent" in errors), (1, True))
+            self.assertEqual("earlier run had finished" in errors, self.transfer.name == "first")

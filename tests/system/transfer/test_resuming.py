@@ -16,7 +16,7 @@ class Resuming(TransferTest):
     def test_wiped_receiver_state(self):
         self.interrupt_at(1_000_000)
         shutil.rmtree(self.transfer.recv_state)
-        self.completes()
+        self.completes_by_writing_from(0)
 
     def test_wiped_sender_state(self):
         self.interrupt_at(1_000_000)
@@ -29,13 +29,13 @@ class Resuming(TransferTest):
         self.interrupt_at(700_000)
         shutil.rmtree(self.transfer.recv_state)
         old.rename(self.transfer.recv_state)
-        self.completes()
+        self.completes_by_writing_from(500_000)
 
     def test_damaged_state_at_both_ends(self):
         self.interrupt_at(1_000_000)
         for file in [*self.transfer.recv_state.iterdir(), *self.transfer.send_state.iterdir()]:
             file.write_bytes(random.Random(1).randbytes(file.stat().st_size))
-        self.completes()
+        self.completes_by_writing_from(0)
 
     def test_rubbish_past_the_acknowledged_bytes(self):
         self.interrupt_at(1_000_000)
@@ -58,6 +58,47 @@ class Resuming(TransferTest):
         kept = [file.read_bytes() for file in self.transfer.recv_state.glob("replaced-*")]
         self.assertEqual(kept, [b"perhaps the user's"])
 
+    def copy_without_its_mark(self):
+        shutil.copyfile(self.transfer.out, self.transfer.folder / "bare").replace(self.transfer.out)
+
+    def test_an_unmarked_output_keeps_other_bytes_and_resumes_once_it_is_shortened(self):
+        self.interrupt_at(1_000_000)
+        with self.transfer.out.open("ab") as out:
+            out.write(bytes(byte ^ 1 for byte in self.transfer.source.read_bytes()[1_000_000:1_000_100]))
+        self.copy_without_its_mark()
+        self.receiver_refuses("diverged: .*shorten the file to 1000000 bytes")
+        os.truncate(self.transfer.out, 1_000_000)
+        self.completes()
+
+    def test_a_hole_in_an_unmarked_output_is_filled(self):
+        self.interrupt_at(1_000_000)
+        with self.transfer.out.open("ab") as out:
+            out.write(bytes(4096) + self.transfer.source.read_bytes()[1_004_096:2_500_000])
+        self.copy_without_its_mark()
+        self.completes()
+
+    def test_the_mark_lasts_as_long_as_the_transfer(self):
+        self.interrupt_at(1_000_000)
+        self.assertIn("user.taketurns.unfinished", os.listxattr(self.transfer.out))
+        self.completes()
+        self.assertNotIn("user.taketurns.unfinished", os.listxattr(self.transfer.out))
+
+    def refuses_what_another_folder_has_finished(self, tail):
+        self.interrupt_at(1_000_000)
+        folders = self.transfer.send_state, self.transfer.recv_state
+        self.transfer.send_state, self.transfer.recv_state = (folder.with_suffix(".next") for folder in folders)
+        self.transfer.source.write_bytes(self.transfer.source.read_bytes()[:1_000_000] + tail)
+        self.completes_by_writing_from(0)
+        self.transfer.send_state, self.transfer.recv_state = folders
+        self.transfer.fill(SIZE)
+        self.receiver_refuses("diverged: .*out holds other data")
+
+    def test_what_another_folder_has_finished_is_no_rubbish(self):
+        self.refuses_what_another_folder_has_finished(b"the next version")
+
+    def test_zeros_that_another_folder_has_finished_are_no_rubbish(self):
+        self.refuses_what_another_folder_has_finished(bytes(5000))
+
     def test_more_than_can_be_in_flight_is_no_rubbish(self):
         self.interrupt_at(1_000_000)
         os.truncate(self.transfer.out, 200_000_000)
@@ -76,9 +117,7 @@ class Resuming(TransferTest):
     def test_truncated_output(self):
         self.interrupt_at(1_000_000)
         os.truncate(self.transfer.out, 1234)
-        self.forget_log()
-        self.completes()
-        self.assertEqual(min(number for event, number in self.transfer.events() if event == "writing"), 1234)
+        self.completes_by_writing_from(0)
 
     def test_missing_output(self):
         self.interrupt_at(1_000_000)

@@ -39,6 +39,18 @@ class TransferTest(unittest.TestCase):
         self.succeeds(receiver)
         self.transfer.check_complete()
 
+    def fails_alone(self, end, timeout="1s"):
+        """A finished end that hears nobody fails, says that it had finished, and announces nothing."""
+        before = self.transfer.events()
+        self.fails(end("--timeout", timeout), "peer_silent: .*earlier run had finished")
+        self.assertNotIn("acked", [event for event, _ in self.transfer.events()[len(before) :]])
+
+    def completes_by_writing_from(self, offset):
+        self.transfer.note_lost_cursor()
+        before = len(self.transfer.events())
+        self.completes()
+        self.assertEqual(min(at for event, at in self.transfer.events()[before:] if event == "writing"), offset)
+
     def wait_for_ack(self, count):
         wait_until(lambda: self.transfer.highest("acked") >= count, f"{count} acknowledged bytes")
 

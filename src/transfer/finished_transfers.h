@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "transfer/file_thread.h"
+#include "transfer/receipts.h"
+#include "transfer/statement.h"
+
+namespace taketurns::transfer {
+
+/// Answers for the transfers that this end's state folder has finished, so that a peer's loop over a batch can be run
+/// again from the top. It reads the file again for each process that asks.
+class FinishedTransfers {
+ public:
+  FinishedTransfers(uint64_t own_transfer, const Receipts& receipts, EventLoop& loop, FileThread::Handlers handlers)
+      : own_transfer_(own_transfer), receipts_(receipts), loop_(loop), handlers_(std::move(handlers)) {}
+
+  /// Begins the check that this end needs, unless it has been begun.
+  void consider(const Statement& asker);
+  /// What is known so far.
+  Answer answer_for(const Statement& asker) const;
+
+ private:
+  std::optional<Receipt> receipt_for(const Statement& asker) const;
+  void check(const Statement& asker, const Receipt& receipt);
+  void note(const Statement& asker, Answer::Kind kind, uint64_t digest = 0);
+
+  const uint64_t own_transfer_;
+  const Receipts& receipts_;
+  EventLoop& loop_;
+  const FileThread::Handlers handlers_;
+  std::map<uint64_t, Answer> answers_;  // By transfer, for the last process that asked.
+  std::optional<FileThread> reader_;    // Most ends are never asked.
+};
+
+}  // namespace taketurns::transfer

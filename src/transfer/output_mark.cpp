@@ -1,0 +1,46 @@
+#include "transfer/output_mark.h"
+
+#include <fmt/format.h>
+#include <sys/xattr.h>
+
+#include "transfer/disk_watchdog.h"
+#include "transfer/name.h"
+
+namespace taketurns::transfer {
+namespace {
+
+constexpr char kAttribute[] = "user.taketurns.unfinished";
+
+}  // namespace
+
+OutputMark::OutputMark(const File& output) : file_(output.reopened()) {
+  const DiskCall call("examine", file_.name());
+  if (::fgetxattr(file_.descriptor(), kAttribute, &token_, sizeof token_) != sizeof token_) token_ = 0;
+}
+
+uint64_t OutputMark::renew() {
+  remove();
+  const uint64_t token = random_id();
+  const DiskCall call("mark", file_.name());
+  if (::fsetxattr(file_.descriptor(), kAttribute, &token, sizeof token, 0) != 0) return 0;
+  sync();
+  return token_ = token;
+}
+
+void OutputMark::remove() {
+  if (token_ == 0) return;
+  const DiskCall call("unmark", file_.name());
+  if (::fremovexattr(file_.descriptor(), kAttribute) != 0 && errno != ENODATA) {
+    throw errno_error(fmt::format("cannot remove the attribute {} of {}", kAttribute, file_.name()),
+                      ErrorCode::storage);
+  }
+  sync();
+  token_ = 0;
+}
+
+// fdatasync() need not save an attribute.
+void OutputMark::sync() const {
+  if (::fsync(file_.descriptor()) != 0) throw errno_error("cannot sync " + file_.name(), ErrorCode::storage);
+}
+
+}  // namespace taketurns::transfer

@@ -1,0 +1,143 @@
+"""The manual's loops over several files, with one address and one state folder at each end."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+
+from harness import PATIENCE, PROGRAM, kill
+from transfer_test import TransferTest, flip_byte
+
+
+class Loops(TransferTest):
+    def at(self, name):
+        transfer = self.transfer
+        transfer.name, transfer.source, transfer.out = name, transfer.folder / name, transfer.folder / f"{name}.copy"
+        if not transfer.source.exists():
+            transfer.fill(0 if name == "empty" else 100_000, seed=name)
+        return transfer
+
+    def deliver(self, *names):
+        for name in names:
+            self.at(name)
+            self.forget_log()
+            self.completes()
+
+    def catches_up(self, waiting, behind, before=lambda: None):
+        self.deliver("a", "empty")
+        before()
+        peer = getattr(self.at("last"), waiting)()
+        for name in ("a", "empty", "last"):
+            self.succeeds(getattr(self.at(name), behind)())
+        self.succeeds(peer)
+        self.assertEqual(self.transfer.out.read_bytes(), self.transfer.source.read_bytes())
+
+    def test_sending_loop_runs_again(self):
+        self.catches_up("recv", "send")
+
+    def test_receiving_loop_runs_again(self):
+        self.catches_up("send", "recv")
+
+    def test_sending_loop_runs_again_without_its_state(self):
+        self.catches_up("recv", "send", lambda: shutil.rmtree(self.transfer.send_state))
+
+    def test_receiving_loop_runs_again_without_its_state(self):
+        self.catches_up("send", "recv", lambda: shutil.rmtree(self.transfer.recv_state))
+
+    def test_receiver_reads_its_file_for_each_answer(self):
+        self.deliver("a")
+        self.at("last").recv("--timeout", "100s")
+        self.succeeds(self.at("a").send())
+        for spoil in (lambda path: flip_byte(path, 5), os.remove):
+            spoil(self.transfer.out)
+            self.forget_log()
+            self.fails(self.transfer.send("--timeout", "3s"), "diverged: .*missing or has changed")
+            self.assertEqual(self.transfer.highest("acked"), 0)
+
+    def test_sender_reads_its_file_for_each_answer(self):
+        self.deliver("a")
+        self.at("last").send("--timeout", "100s")
+        self.succeeds(self.at("a").recv())
+        flip_byte(self.transfer.source, 5)
+        self.fails(self.transfer.recv("--timeout", "3s"), "diverged: .*missing or has changed")
+
+    def test_an_answer_counts_only_for_an_equal_source(self):
+        self.deliver("a")
+        self.at("last").recv()
+        shutil.rmtree(self.transfer.send_state)
+        flip_byte(self.at("a").source, 5)
+        self.fails(self.transfer.send(), "diverged: .*is not the file")
+
+    def test_an_answer_counts_only_for_an_equal_output(self):
+        self.deliver("a")
+        self.at("last").send()
+        shutil.rmtree(self.transfer.recv_state)
+        flip_byte(self.at("a").out, 5)
+        self.fails(self.transfer.recv(), "diverged: .*holds other data")
+        self.transfer.out.unlink()
+        self.fails(self.transfer.recv("--timeout", "3s"), "diverged: .*another transfer")
+
+    def test_the_loop_that_is_ahead_waits_for_the_other(self):
+        self.deliver("a", "b", "c")
+        for waiting, behind in (("recv", "send"), ("send", "recv")):
+            peer = getattr(self.at("c"), waiting)()
+            for name in "abc":
+                self.succeeds(getattr(self.at(name), behind)())
+            self.succeeds(peer)
+
+    def test_answers_keep_the_waiting_end_from_timing_out(self):
+        self.deliver("a")
+        for waiting, behind in (("recv", "send"), ("send", "recv")):
+            peer = getattr(self.at(waiting), waiting)("--timeout", "6s")
+            until = time.monotonic() + 8
+            while time.monotonic() < until:
+                self.succeeds(getattr(self.at("a"), behind)())
+            self.succeeds(getattr(self.at(waiting), behind)())
+            self.succeeds(peer)
+
+    def test_damaged_receipts_cost_only_the_answer(self):
+        self.deliver("a")
+        for receipt in self.transfer.recv_state.glob("*.received"):
+            flip_byte(receipt, 4)
+        receiver = self.at("last").recv()
+        self.fails(self.at("a").send("--timeout", "3s"), "diverged: .*run both ends again")
+        kill(receiver)
+        self.catches_up("recv", "send")
+
+    def start_loop(self, end, names):
+        at = "{}:{}".format(*self.transfer.listen)
+        own = {"send": f'--to {at} "$f"', "recv": f'--listen {at} --out "$f.copy"'}[end]
+        script = f'for f; do "$0" {end} --key key --name "$f" --state {end}-state {own} || exit; done'
+        options = {"cwd": self.transfer.folder, "stdout": subprocess.DEVNULL, "start_new_session": True}
+        loop = subprocess.Popen(["sh", "-c", script, PROGRAM, *names], stderr=subprocess.PIPE, text=True, **options)
+        self.addCleanup(self.kill_loop, loop)
+        return loop
+
+    @staticmethod
+    def kill_loop(loop):
+        if loop.returncode is None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(loop.pid, signal.SIGKILL)
+            loop.communicate(timeout=PATIENCE)
+
+    def test_loops_that_are_killed_at_random_finish(self):
+        names, draw = [f"file-{number}" for number in range(8)], random.Random()
+        for name in names:
+            self.at(name)
+        loops = {end: self.start_loop(end, names) for end in ("send", "recv")}
+        for _ in range(12):
+            time.sleep(draw.uniform(0, 0.8))
+            end = draw.choice(list(loops))
+            os.killpg(loops[end].pid, signal.SIGSTOP)
+            if self.transfer.out.exists():  # After the last file the other loop ends, and can answer no more.
+                os.killpg(loops[end].pid, signal.SIGCONT)
+                break
+            self.kill_loop(loops[end])
+            loops[end] = self.start_loop(end, names)
+        for loop in loops.values():
+            self.succeeds(loop)
+        for name in names:
+            self.assertEqual(self.at(name).out.read_bytes(), self.transfer.source.read_bytes())
