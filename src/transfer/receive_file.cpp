@@ -28,7 +28,7 @@ class FileReceiver final : private TransferEnd::Owner {
                 [this] { stored_.bytes > 0 && digest_kind() == DigestKind::crc64 ? replace_crc() : begin(); });
   }
 
-  void run(const DiskWatchdog& watchdog) { end_.run(watchdog); }
+  TransferEnd::Outcome run(const DiskWatchdog& watchdog) { return end_.run(watchdog); }
 
  private:
   enum class Phase : uint8_t {
@@ -183,7 +183,8 @@ class FileReceiver final : private TransferEnd::Owner {
 void receive_file(const TransferOptions& options) {
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
   adopt_unnamed_receiver(options);
-  FileReceiver(options).run(watchdog);
+  while (FileReceiver(options).run(watchdog) == TransferEnd::Outcome::reopen) {
+  }
 }
 
 }  // namespace taketurns::transfer

@@ -13,7 +13,8 @@ constexpr Duration kWriterCheckInterval = std::chrono::milliseconds(50);
 
 class FileSender final : private TransferEnd::Owner {
  public:
-  explicit FileSender(const SendOptions& options) : options_(options), source_(options.file), end_(*this, options) {
+  FileSender(const SendOptions& options, SourceFile& source)
+      : options_(options), source_(source), end_(*this, options) {
     open_stream({});
     const Cursor saved = stream_->queued();
     const DigestKind kind = digest_kind_of(*stream_);
@@ -27,10 +28,9 @@ class FileSender final : private TransferEnd::Owner {
                 [this, start, kind] { continue_from(start, kind); });
   }
 
-  void run(const DiskWatchdog& watchdog) {
+  TransferEnd::Outcome run(const DiskWatchdog& watchdog) {
     watch_for_writer();
-    end_.run(watchdog);
-    source_.require_unchanged();  // The receiver's last check takes as long as reading the file.
+    return end_.run(watchdog);
   }
 
  private:
@@ -170,7 +170,7 @@ class FileSender final : private TransferEnd::Owner {
   }
 
   const SendOptions& options_;
-  SourceFile source_;
+  SourceFile& source_;
   PiecePool pool_;
   uint64_t held_bytes_ = 0;  // Bytes that are queued and not yet committed.
   TransferEnd end_;
@@ -192,7 +192,10 @@ void send_file(const SendOptions& options) {
   if (options.burst <= Bytes(0)) throw Error(ErrorCode::invalid_argument, "a burst must hold at least one byte");
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
   adopt_unnamed_sender(options);
-  FileSender(options).run(watchdog);
+  SourceFile source(options.file);
+  while (FileSender(options, source).run(watchdog) == TransferEnd::Outcome::reopen) {
+  }
+  source.require_unchanged();  // The receiver's last check takes as long as reading the file.
 }
 
 }  // namespace taketurns::transfer

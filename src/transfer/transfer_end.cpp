@@ -88,18 +88,19 @@ void TransferEnd::conclude(const std::optional<Error>& error) {
 
 Error TransferEnd::explained(const Error& error) const {
   if (error.code() != ErrorCode::peer_silent) return error;
-  const std::string_view past =
-      has_earlier_end_ ? ". An earlier run had finished this transfer. To confirm that, run both ends again" : "";
+  const std::string_view remedy = has_earlier_end_ ? ". To confirm the file, run both ends again" : "";
   if (!other_ || finished_.answer_for(*other_).is_progress()) {
     const bool doubts_key = !other_ && !owner_.stream().peer_details().peer_heard && !options_.key_advice.empty();
     const std::string advice = doubts_key ? ". The keys may differ. " + options_.key_advice : "";
-    return {error.code(), fmt::format("{}{}{}", error.what(), past, advice)};
+    return {error.code(), fmt::format("{}{}{}", error.what(), remedy, advice)};
   }
   const std::string peer = role_ == Role::sender ? "the receiver at " + to_ : "the sender that called";
   const bool has_changed = other_->answer.run == run_ && other_->answer.kind == Answer::Kind::changed;
-  return {ErrorCode::diverged,
-          fmt::format("this transfer is named {:?}, but {} belongs to another transfer, named {:?}{}{}", options_.name,
-                      peer, other_->name, has_changed ? ". Its file of this one is missing or has changed" : "", past)};
+  return {
+      ErrorCode::diverged,
+      fmt::format("this transfer is named {:?}, but {} belongs to another transfer, named {:?}{}{}{}", options_.name,
+                  peer, other_->name, has_changed ? ". Its file of this one is missing or has changed" : "",
+                  has_earlier_end_ ? ". An earlier run had finished this one" : "", remedy)};
 }
 
 Statement TransferEnd::own_statement() const {
@@ -155,11 +156,16 @@ void TransferEnd::tick(const DiskWatchdog& watchdog) {
   transport().call_at(transport().now() + interval, [&] { tick(watchdog); });
 }
 
-void TransferEnd::run(const DiskWatchdog& watchdog) {
+TransferEnd::Outcome TransferEnd::run(const DiskWatchdog& watchdog) {
   tick(watchdog);
   loop_.run();
+  if (error_ && error_->code() == ErrorCode::fenced && owner_.stream().peer_details().may_have_no_successor) {
+    options_.on_warning("this end was paused while its peer was away, so it checks its file again and resumes");
+    return Outcome::reopen;
+  }
   if (error_) throw Error(*error_);
   if (lacks_memory_) throw Error(out_of_memory_);
+  return Outcome::finished;
 }
 
 }  // namespace taketurns::transfer

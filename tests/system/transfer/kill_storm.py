@@ -12,7 +12,7 @@ import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 
-from harness import PATIENCE, Transfer, kill, outcome, wait_until
+from harness import PATIENCE, Transfer, kill, outcome
 from loop_disk import LoopDisk
 
 ENDS = ("send", "recv")
@@ -64,24 +64,11 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
         burst = max(1, size // draw.choice([1, 7, 40, 300]))
         return transfer.send("--burst", f"{burst}B", "--every", f"{draw.choice([0, 1, 5, 20])}ms")
 
-    def rerun_fenced():
-        """An end that was stopped for long before it first attached is fenced if its peer opened later.
-        Returns whether all such ends have finished."""
-        for end, process in ends.items():
-            if process in stopped_unattached and process.poll():
-                errors = (killed.get(process) or outcome(process))[1]
-                assert "fenced" in errors and "was frozen" in errors, f"{end} failed: {errors}"
-                counts["fenced before attaching"] += 1
-                ends[end] = start(end)
-        return all(process.poll() == 0 for process in stopped_unattached.intersection(ends.values()))
-
     ends = {end: start(end) for end in ENDS}
-    stopped_unattached = set()
     restarted = set()
     killed = {}  # One may have exited just before the signal, and its outcome can be read only once.
     for _ in range(max_signals):
         time.sleep(draw.expovariate(1 / 0.04))
-        rerun_fenced()
         running = [end for end, process in ends.items() if process.poll() is None]
         if not running:
             break
@@ -91,9 +78,7 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
             counts["links cut"] += 1
         elif draw.random() < 0.3:
             ends[end].send_signal(signal.SIGSTOP)
-            time.sleep(pause := draw.choice([0.01, 0.1, 0.1, 1.2]))
-            if pause > 0.8 and all(event != "acked" for event, _ in transfer.events()):
-                stopped_unattached.add(ends[end])
+            time.sleep(draw.choice([0.01, 0.1, 0.1, 1.2]))
             check_acknowledged_bytes(transfer)
             ends[end].send_signal(signal.SIGCONT)
             counts["SIGSTOP"] += 1
@@ -109,7 +94,6 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
                 transfer.move_receiver()
             check_acknowledged_bytes(transfer)
             ends[end] = start(end)
-    wait_until(rerun_fenced, "the ends that were stopped")
     results = {end: killed.get(process) or outcome(process) for end, process in ends.items()}
     for end, peer in (ENDS, ENDS[::-1]):
         # An end that was killed as it finished has lost its peer, whose word it needs. So both are run again.
