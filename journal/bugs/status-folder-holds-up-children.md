@@ -16,8 +16,7 @@ job's sockets, also lives until its last thread has ended.
 
 ## Fix
 
-The thread that writes the files takes an empty table of its own, with `close_range`. Another thread prints its warning, so a hung log does
-not stop the files either.
+The calls on the folder run on a thread that has an empty table of its own, from `close_range`.
 
 ## Cost
 
@@ -28,6 +27,9 @@ One more idle thread. Before Linux 5.9 the call fails, and the table stays share
 `status/hung-status-folder-holds-children-and-sockets`, on a FUSE folder that never answers.
 
 ## Tried and failed
+
+The first fix gave the whole reporter that table. Its request for a sample then could not wake an endpoint, and swallowed later wakes too. A reviewer found that
+with `status/status-files-make-an-event-loop-lose-posts`, and `test_an_idle_endpoint_is_sampled_again_and_again` now guards it.
 
 The exit is still open, as `status/hung-status-folder-holds-up-the-exit` shows. No signal ends a wait for a request that a FUSE server has
 taken, so the parent cannot collect the process until the server answers or ends. Only a separate process could write the files without

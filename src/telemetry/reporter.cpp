@@ -13,6 +13,7 @@
 #include "base/variables.h"
 #include "os/background_thread.h"
 #include "telemetry/identity.h"
+#include "telemetry/isolated_thread.h"
 #include "telemetry/status_files.h"
 
 namespace taketurns::telemetry {
@@ -28,14 +29,6 @@ constexpr Duration kMinInterval = 200ms;
 constexpr Duration kMaxWaitAtExit = 100ms;
 constexpr Duration kSweepAfter = 10s;
 constexpr size_t kMaxClosedListed = 8;
-
-/// Gives the calling thread an empty table of descriptors. Otherwise each child of the job would inherit the file being
-/// written, and wait for the disk as it closed that. A call that hangs would also keep a dead job's sockets open.
-void leave_the_jobs_descriptors() {
-  constexpr long kCloseRange = 436;  // Linux has it since 5.9, but the portable build's headers are older.
-  constexpr unsigned kUnshare = 2;
-  ::syscall(kCloseRange, 0U, ~0U, kUnshare);
-}
 
 class Reporter {
  public:
@@ -89,7 +82,7 @@ class Reporter {
     changed_.notify_all();
     answered_.notify_all();
     changed_.wait_until(lock, writing_since_.value_or(SteadyClock::now()) + kMaxWaitAtExit,
-                        [this] { return phase_ == Phase::finished && warning_.empty(); });
+                        [this] { return phase_ == Phase::finished; });
   }
 
  private:
@@ -98,32 +91,15 @@ class Reporter {
   void start(std::string_view folder) {
     Snapshot blank{.process = identify_process(), .started = unix_time()};
     StatusFiles files(std::filesystem::absolute(folder), blank.process);
+    writer_.emplace("taketurns-file");
     start_background_thread("taketurns-stat", [this, files = std::move(files), blank = std::move(blank)] {
-      despite_exceptions([&] {
-        const std::jthread writer = start_background_thread("taketurns-file", [&] {
-          leave_the_jobs_descriptors();
-          run(files, blank);
-        });
-        pass_on_warning();
-      });
+      run(files, blank);
     }).detach();
     phase_ = Phase::running;
     // A forked child inherits the handler, which finds the child's own reporter.
     static constinit std::atomic<bool> has_handler = false;
     if (!has_handler.exchange(true))
       std::ignore = std::atexit([] { despite_exceptions([] { per_process<Reporter>().on_exit(); }); });
-  }
-
-  /// The thread that writes the files has no standard error.
-  void pass_on_warning() {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return !warning_.empty(); });
-    lock.unlock();
-    // Through stdio, a log on the same disk could hold the lock that the application needs for its own output.
-    std::ignore = ::write(STDERR_FILENO, warning_.data(), warning_.size());
-    lock.lock();
-    warning_.clear();
-    changed_.notify_all();
   }
 
   void run(const StatusFiles& files, const Snapshot& blank) {
@@ -143,7 +119,7 @@ class Reporter {
         is_written = write(files, snapshot);
         if (began > sweep_at && !has_ended) {
           sweep_at = kNever;
-          files.sweep(rank_of(snapshot) <= 0);
+          writer_->run([&] { files.sweep(rank_of(snapshot) <= 0); });
         }
       });
       if (!lock) lock.lock();
@@ -184,23 +160,21 @@ class Reporter {
 
   bool write(const StatusFiles& files, Snapshot& snapshot) {
     try {
-      files.write(snapshot);
+      writer_->run([&] { files.write(snapshot); });
       return true;
     } catch (const Error& error) {
-      if (has_warned_) return false;
-      std::string warning = fmt::format(
+      // Through stdio, a log on the same disk could hold the lock that the application needs for its own output.
+      const std::string warning = fmt::format(
           "taketurns: warning: the job goes on without its files in TAKETURNS_STATUS_DIR until they can be written: "
           "{:?}\n",
           std::string_view(error.what()));
-      const std::lock_guard lock(mutex_);
-      warning_ = std::move(warning);
-      has_warned_ = true;
-      changed_.notify_all();
+      if (!std::exchange(has_warned_, true)) std::ignore = ::write(STDERR_FILENO, warning.data(), warning.size());
       return false;
     }
   }
 
   // Only the thread uses these.
+  std::optional<IsolatedThread> writer_;
   std::optional<Bytes> moved_;
   bool is_idle_ = false;
   bool has_warned_ = false;
@@ -214,7 +188,6 @@ class Reporter {
   EndpointActivity retired_;
   bool has_news_ = false;
   std::optional<Time> writing_since_;
-  std::string warning_;  // It is set at most once, and is cleared once it has been printed.
 };
 
 class Listed final : public Registration {

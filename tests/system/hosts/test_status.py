@@ -67,6 +67,20 @@ def test_hostile_names_and_foreign_files_spoil_neither_the_report_nor_the_scenar
     succeeds(world.spawn([PROGRAM, "compare", "cluster.toml", "--out", "estimate", "--seeds", "1"]))
 
 
+def test_an_idle_endpoint_is_sampled_again_and_again(world):
+    _, host = world.routed(1)
+    job = "import time, taketurns as tt; endpoint = tt.Endpoint(tt.Key.generate(), '0.0.0.0:0'); time.sleep(1000)"
+    host.start("env", "TAKETURNS_STATUS_DIR=status", "/usr/bin/python3", "-c", job)
+    samples = set()
+
+    def count():
+        for file in world.folder.glob("status/*.json"):
+            samples.update(endpoint["sampled"] for endpoint in json.loads(file.read_text())["endpoints"])
+        return len(samples)
+
+    becomes(count, 3)
+
+
 def test_no_name_that_another_user_takes_stops_a_ranks_files(world):
     start_job(world, shaped_hosts(world, 2, "400mbit")[1], "job")
     await_traffic(world, 1)
