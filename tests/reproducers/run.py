@@ -1,7 +1,8 @@
 #!/usr/bin/env -S python3 -B
 """Runs reproducers side by side, each on cores of its own, and prints one line for each.
 
-Set TAKETURNS and TORCH_PYTHON as README.md says. It exits 1 if a script fails that open.toml does not list.
+Set TAKETURNS and TORCH_PYTHON as README.md says. It exits 1 if a script does not end as open.toml expects, and
+prints those outcomes in capitals.
 """
 
 import argparse
@@ -23,6 +24,7 @@ OUTCOMES = {0: "passes", 1: "FAILS", 2: "NOT SET UP", 3: "NO VERDICT", None: "TI
 MARKS = {
     "steady": "steady.txt lists it, so CI runs it",
     "open": "open.toml lists it, so it is expected to fail",
+    "chance": "it is open, but its fault does not show in every run",
     "quiet": "it measures rates, so it runs after the others",
     "root": "it mounts a loop device, so it is skipped for other users",
 }
@@ -39,14 +41,36 @@ def scripts_named(name):
     return sorted(filter(is_script, scripts)) or sys.exit(f"{name} names no script in {HERE}")
 
 
-def marks_of(script, open_scripts, steady_scripts):
+def listed_scripts():
+    """For each mark that a file gives, the scripts that have it."""
+    bugs = tomllib.loads((HERE / "open.toml").read_text())
+    names = {
+        "chance": bugs.pop("by-chance"),
+        "open": [name for names in bugs.values() for name in names],
+        "steady": (HERE / "steady.txt").read_text().split(),
+    }
+    return {mark: {script for name in names[mark] for script in scripts_named(name)} for mark in names}
+
+
+def marks_of(script, listed):
     has = {
-        "steady": script in steady_scripts,
-        "open": script in open_scripts,
+        "steady": script in listed["steady"],
+        "open": script in listed["open"],
+        "chance": script in listed["open"] & listed["chance"],
         "quiet": script.parent.name == "sharing",
         "root": "needs_root=True" in script.read_text(),
     }
     return {mark for mark in MARKS if has[mark]}
+
+
+def outcome_of(code, marks):
+    if "open" in marks and code == 1:
+        return "expected failure"
+    if "chance" in marks and code in (0, 3):
+        return "did not show"
+    if "open" in marks and code == 0:
+        return "OPEN BUT PASSES"
+    return OUTCOMES.get(code, f"EXIT {code}")
 
 
 def play(script, marks, free_cores):
@@ -65,9 +89,7 @@ def play(script, marks, free_cores):
         free_cores.put(cores)
         output.seek(0)
         figure = (output.read().strip().splitlines() or [""])[-1][:200]
-    outcome = OUTCOMES.get(code, f"EXIT {code}")
-    if "open" in marks:  # Some faults show only by chance, so it may also pass.
-        outcome = f"open, {outcome.lower()}"
+    outcome = outcome_of(code, marks)
     print(f"{outcome:16} {script.relative_to(HERE)} ({time.monotonic() - started:.0f} s): {figure}", flush=True)
     return outcome
 
@@ -80,12 +102,10 @@ def main():
     parser.add_argument("--skip", choices=MARKS, action="append", default=[], help="leave out those with this mark")
     parser.add_argument("--cores", type=int, default=4, help="for each script (default 4)")
     options = parser.parse_args()
-    bugs = tomllib.loads((HERE / "open.toml").read_text())
-    open_scripts = [script for names in bugs.values() for name in names for script in scripts_named(name)]
-    steady = [script for name in (HERE / "steady.txt").read_text().split() for script in scripts_named(name)]
+    listed = listed_scripts()
     scripts = [script for name in options.names for script in scripts_named(name)]
     scripts = scripts or sorted(filter(is_script, set(HERE.glob("*/*")) - set(HERE.glob("lib/*"))))
-    marks = {script: marks_of(script, open_scripts, steady) for script in scripts}
+    marks = {script: marks_of(script, listed) for script in scripts}
     scripts = [one for one in scripts if options.only in {None, *marks[one]} and marks[one].isdisjoint(options.skip)]
 
     cores = sorted(os.sched_getaffinity(0))

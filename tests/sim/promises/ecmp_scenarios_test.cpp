@@ -72,7 +72,7 @@ TEST(EcmpMesh, TakesTurnsWithinTheBound) {
   std::ranges::transform(runs, std::back_inserter(late), [](auto& run) { return run.get(); });
   const size_t total = std::reduce(late.begin(), late.end());
   EXPECT_LE(total, mesh.most_late * 3 / 2) << testing::PrintToString(late);
-  expect_known_fault(total > mesh.most_late, fmt::format("{} bursts are late by the replay", total));
+  expect_known_fault(total > mesh.most_late, fmt::format("{} bursts are late by the replay", total), Shows::by_chance);
 }
 
 TEST(SpineFailures, JobsKeepTakingTurnsThroughEachOutage) {

@@ -30,7 +30,7 @@ class MissCount {
   /// Ends the test. It fails if more than this part is over, and is an expected failure if any burst is.
   void expect_at_most(double part) const {
     check(part);
-    expect_known_fault(over_ > 0, evidence());
+    if (part > 0) expect_known_fault(over_ > 0, evidence(), Shows::by_chance);
   }
 
  private:

@@ -67,7 +67,7 @@ TEST(Neighbour, AnOverloadOfTaketurnsFlowsIsNotMistakenForOne) {
     floods += playback.ports[0].overflowed < playback.ports[0].packets / 50 ? 0 : 1;
   }
   EXPECT_LE(floods, 1);
-  expect_known_fault(floods > 0, "one of 30 runs lost 2% of its packets or more");
+  expect_known_fault(floods > 0, "one of 30 runs lost 2% of its packets or more", Shows::by_chance);
 }
 
 }  // namespace

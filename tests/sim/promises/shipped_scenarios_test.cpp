@@ -62,7 +62,8 @@ TEST(Overload, LateStartersWaitTheirTurn) {
   }
   EXPECT_LE(worst, 2);
   EXPECT_LE(late, 12U);
-  expect_known_fault(worst > 1.99 || late > 0, fmt::format("the slowdown is {:.3f}, with {} late", worst, late));
+  expect_known_fault(worst > 1.99 || late > 0, fmt::format("the slowdown is {:.3f}, with {} late", worst, late),
+                     Shows::by_chance);
 }
 
 TEST(LongPath, AJobOnThreeBusyLinksFallsInFromAnyStartWithinTheBound) {

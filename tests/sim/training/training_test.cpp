@@ -76,7 +76,8 @@ class OverlappingStyles : public testing::TestWithParam<Style> {};
 TEST_P(OverlappingStyles, LoseLessThanUnderFairSharing) {
   const double part = part_of_fair(GetParam());
   EXPECT_LT(part, GetParam().max_part_of_fair);
-  expect_known_fault(part >= 1, fmt::format("the jobs lose {:.2f} times as much as under fair", part));
+  expect_known_fault(part >= 1, fmt::format("the jobs lose {:.2f} times as much as under fair", part),
+                     Shows::by_chance);
 }
 
 INSTANTIATE_TEST_SUITE_P(Training, OverlappingStyles, testing::ValuesIn(overlapping_styles()),

@@ -77,7 +77,8 @@ TEST(Sharing, FairGivesEqualSharesIfTheLastJobJoinsInALull) {
 TEST(Sharing, FairGivesEqualSharesOnALinkThatIsNeverIdle) {
   const double worst = errors_of_joiners().back();
   EXPECT_LE(worst, 1.2 * kEqualWithin);
-  expect_known_fault(worst > kEqualWithin, fmt::format("a job's slowdown is {:.3f} from that of its share", worst));
+  expect_known_fault(worst > kEqualWithin, fmt::format("a job's slowdown is {:.3f} from that of its share", worst),
+                     Shows::by_chance);
 }
 
 TEST(Sharing, OneJobAloneLosesLittleButHeaders) {
