@@ -1,10 +1,11 @@
 #pragma once
 
-#include <condition_variable>
 #include <exception>
 #include <functional>
 #include <mutex>
 #include <thread>
+
+#include "base/steady_condition.h"
 
 namespace taketurns::telemetry {
 
@@ -24,7 +25,7 @@ class IsolatedThread {
   void serve();
 
   std::mutex mutex_;
-  std::condition_variable changed_;
+  SteadyCondition changed_;
   const std::function<void()>* job_ = nullptr;
   std::exception_ptr failure_;
   bool is_stopping_ = false;

@@ -3,13 +3,13 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <list>
 #include <mutex>
 #include <optional>
 
 #include "base/diagnostics.h"
 #include "base/per_process.h"
+#include "base/steady_condition.h"
 #include "base/variables.h"
 #include "os/background_thread.h"
 #include "telemetry/identity.h"
@@ -180,8 +180,8 @@ class Reporter {
   bool has_warned_ = false;
 
   std::mutex mutex_;  // It guards the rest, and is never held while the disk is used.
-  std::condition_variable changed_;
-  std::condition_variable answered_;
+  SteadyCondition changed_;
+  SteadyCondition answered_;
   Phase phase_ = Phase::unstarted;
   std::list<Source> sources_;
   size_t closed_ = 0;

@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <condition_variable>
 #include <mutex>
+
+#include "base/steady_condition.h"
 
 namespace taketurns::transfer {
 namespace {
@@ -31,9 +32,10 @@ DiskCall::~DiskCall() {
 
 DiskWatchdog::DiskWatchdog(Duration timeout, std::function<void(const Error&)> give_up)
     : thread_([this, timeout, give_up = std::move(give_up)](const std::stop_token& stop) {
-        std::condition_variable_any stopped;
+        SteadyCondition stopped;
+        const auto interrupt = stopped.wake_on(stop, calls_mutex);
         std::unique_lock lock(calls_mutex);
-        while (!stopped.wait_for(lock, stop, kInterval, [&] { return stop.stop_requested(); })) {
+        while (!stopped.wait_for(lock, kInterval, [&] { return stop.stop_requested(); })) {
           try {
             if (const std::optional<Error> error = tick(timeout)) return give_up(*error);
           } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the next tick tries again.
