@@ -6,10 +6,11 @@ namespace {
 // Whatever is wrong with that file must not fail this end's own transfer.
 bool is_intact(const Receipt& receipt) try {
   const File file = File::open_to_read(receipt.file);
-  const auto& [size, digest] = receipt.contents;
+  const uint64_t size = receipt.contents.size;
   bool is_equal = false;
   const auto compare = [&] {
-    is_equal = file.stamp().size == size && digest_on_disk(file, DigestKind::fingerprint, size) == digest;
+    is_equal =
+        file.stamp().size == size && digest_on_disk(file, DigestKind::fingerprint, size) == receipt.contents.digest;
   };
   return file.read_at_rest(compare) && is_equal && file.is_still_at_its_path();
 } catch (const Error&) {

@@ -1,7 +1,8 @@
 #!/usr/bin/env -S python3 -B
-"""F4. A file goes to two receivers. The first copy finishes, and the second is interrupted. The second receiver comes back at
-the first one's address, as a pod may, and that `send` runs again. The receiver refuses it as a stranger, but `send` says
-that no receiver was heard, prints the whole size as acked and exits 0. With CONTROL=1 that receiver has lost its state."""
+"""F4. A file goes to two receivers. The first copy finishes, and the second is interrupted. The second receiver comes
+back at the first one's address, as a pod may, and that `send` runs again. The receiver refuses it as a stranger, but
+`send` says that no receiver was heard, prints the whole size as acked and exits 0. With CONTROL=1 that receiver has
+lost its state."""
 
 from lib.commands import *
 
@@ -20,5 +21,5 @@ sender = send()
 code = sender.wait()
 verdict(
     code == 0 and not same("data", "second"),
-    f"send exited {code} with acked {sender.acked}, and the receiver at its address holds {os.path.getsize('second')} bytes",
+    f"send exited {code} with acked {sender.acked}, and the receiver holds {os.path.getsize('second')} bytes",
 )

@@ -1,6 +1,7 @@
 #!/usr/bin/env -S python3 -B
-"""B2, F9. The loops in docs/transfer.md end a failure with `break`, whose status is 0. So a script that holds one succeeds,
-even under `set -e`, after its sender has died and left a file cut short. CONTROL=1 has `exit` in its place."""
+"""B2, F9. The loops in docs/transfer.md end a failure with `break`, whose status is 0. So a script that holds one
+succeeds, even under `set -e`, after its sender has died and left a file cut short. CONTROL=1 has `exit` in its
+place."""
 
 from pathlib import Path
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env -S python3 -B
-"""F2, F6, F8. The device of an ext4 with default options fails for a moment, so recv exits with `storage`. Recent kernels refuse
-to read the blocks of a failed write until they are written again. recv reads what lies past the acknowledged bytes, so every
-later run fails too, on a disk that works. CONTROL=1 first cuts the output down to the acknowledged bytes."""
+"""F2, F6, F8. The device of an ext4 with default options fails for a moment, so recv exits with `storage`. Recent
+kernels refuse to read the blocks of a failed write until they are written again. recv reads what lies past the
+acknowledged bytes, so every later run fails too, on a disk that works. CONTROL=1 first cuts the output down to the
+acknowledged bytes."""
 
 import os
 from pathlib import Path

@@ -1,7 +1,8 @@
 #!/usr/bin/env -S python3 -B
 """F2 and F4: a script sends one file to each of two receivers, is killed in the second transfer, and is run again at
-once, with the first receiver. If the finished `send` took its whole timeout, the second receiver would give up meanwhile,
-and both of its ends would fail with `peer_silent`. CONTROL=1 leaves the finished transfer out of the rerun."""
+once, with the first receiver. If the finished `send` took its whole timeout, the second receiver would give up
+meanwhile, and both of its ends would fail with `peer_silent`. CONTROL=1 leaves the finished transfer out of the
+rerun."""
 
 import os
 import time

@@ -1,7 +1,8 @@
 #!/usr/bin/env -S python3 -B
-"""F3. The output's device fails for a moment, so recv exits with `storage`. A file server has passed a part of the output to
-sendfile(), and its client is slow. Nothing maps the file or has it open, but the socket holds those pages. Both commands run
-again and exit 0, yet acknowledged bytes are zeros after a clean reboot. With CONTROL=1 the client reads first."""
+"""F3. The output's device fails for a moment, so recv exits with `storage`. A file server has passed a part of the
+output to sendfile(), and its client is slow. Nothing maps the file or has it open, but the socket holds those pages.
+Both commands run again and exit 0, yet acknowledged bytes are zeros after a clean reboot. With CONTROL=1 the client
+reads first."""
 
 import os
 import socket

@@ -1,8 +1,8 @@
 #!/usr/bin/env -S python3 -B
-"""F4, O8. Release 0.3 receives a checkpoint. After the upgrade, `recv` is started for the next one under a new name, as the
-manual asks, with the same folder and output. The old state takes that name, so `recv` exits 0 with the old file, although
-nobody has ever sent that name. With CONTROL=1, this release receives the first checkpoint too.
-RELEASE_0_3 names the program of release 0.3."""
+"""F4, O8. Release 0.3 receives a checkpoint. After the upgrade, `recv` is started for the next one under a new name, as
+the manual asks, with the same folder and output. The old state takes that name, so `recv` exits 0 with the old file,
+although nobody has ever sent that name. With CONTROL=1, this release receives the first checkpoint too. RELEASE_0_3
+names the program of release 0.3."""
 
 from lib.commands import *
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """F7: the source is on a network file system, whose client caches its pages and its attributes for a minute. Another
-host rewrites it during the transfer. `send` sees the old times, reads the old pages again, and exits 0 with a mixture of
-the two versions. CONTROL=1 has no writer."""
+host rewrites it during the transfer. `send` sees the old times, reads the old pages again, and exits 0 with a mixture
+of the two versions. CONTROL=1 has no writer."""
 
 import os
 import struct
@@ -9,7 +9,7 @@ from pathlib import Path
 
 from lib.rig import CONTROL, MB, play, recv, send, until
 
-OPEN, READ = 14, 15
+OPEN, READ, STATFS = 14, 15, 17
 KEEP_CACHE = 2
 CACHED_FOR = 60
 
@@ -31,6 +31,8 @@ def script():
                 self.answer(request, struct.pack("Q8x", CACHED_FOR) + attributes)
             elif kind == OPEN:
                 self.answer(request, struct.pack("Q2I", 0, KEEP_CACHE, 0))
+            elif kind == STATFS:
+                self.answer(request, bytes(80))
             elif kind == READ:
                 offset, length = struct.unpack_from("8xQI", body)
                 self.answer(request, self.data[offset : offset + length])
