@@ -35,8 +35,10 @@ Egress::Entry& Egress::entry_for(const Address& peer) {
 
 InterfaceIndex Egress::interface_toward(const Address& peer, Time now) {
   if (changes_ && changes_->take(now)) {
+    const NetlinkSocketUse use(netlink_);
     own_ = interface_at(local_);
     peers_.clear();
+    if (use.has_failed()) changes_->repeat();
   }
   if (own_ == 0) return 0;
   Entry& known = entry_for(peer);
@@ -46,6 +48,7 @@ InterfaceIndex Egress::interface_toward(const Address& peer, Time now) {
     const std::optional<HostRoute> route = is_filtered(peer, local_, own_) ? find_route(peer) : std::nullopt;
     known.routed_source = route ? std::optional(route->source) : std::nullopt;
     known.ask_interface_again = now + kInterfaceMemory;
+    if (use.has_failed() && changes_) changes_->repeat();
   }
   return known.interface;
 }

@@ -2,19 +2,16 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <ifaddrs.h>
-#include <net/if.h>
-// This must follow the C library's header.
-#include <linux/if.h>
 
 #include <algorithm>
 #include <bit>
 #include <fstream>
-#include <memory>
 #include <set>
 
 #include "base/text.h"
 #include "base/variables.h"
+#include "sockets/host_interfaces.h"
+#include "sockets/netlink.h"
 #include "sockets/socket_address.h"
 
 namespace taketurns {
@@ -28,11 +25,15 @@ int common_prefix(const Address& a, const Address& b) {
   return 8 * bytes + (left != a.host.end() ? std::countl_zero(static_cast<uint8_t>(*left ^ *right)) : 0);
 }
 
-int prefix_length(const sockaddr* netmask) {
-  const Address mask = to_address(netmask);
-  int length = mask.is_ipv4() ? 80 : 0;  // The mapped form begins with that many zeros.
-  for (const uint8_t byte : mask.host) length += std::popcount(byte);
-  return length;
+bool shares_ipv4_subnet(const ListedInterface& own, std::span<const ListedInterface> all) {
+  const auto is_in_own_subnet = [&](const ListedInterface::Subnet& other) {
+    return std::ranges::any_of(own.subnets, [&](const ListedInterface::Subnet& each) {
+      return each.address.is_ipv4() && common_prefix(each.address, other.address) >= each.prefix_length;
+    });
+  };
+  return std::ranges::any_of(all, [&](const ListedInterface& other) {
+    return other.name != own.name && std::ranges::any_of(other.subnets, is_in_own_subnet);
+  });
 }
 
 int ipv4_setting(const std::string& interface, std::string_view name) {
@@ -70,7 +71,9 @@ std::vector<std::string> chosen_interfaces(std::string_view interfaces, const Ad
   const bool is_stated = !list_items(interfaces).empty();
   const std::string_view text = is_stated ? trimmed(interfaces) : variable("TAKETURNS_INTERFACE");
   if (list_items(text).empty()) return {};
-  const auto present = interface_addresses();
+  // One name in the variable changes nothing for an endpoint with an address, whatever the host has.
+  if (!is_stated && list_items(text).size() == 1 && !is_wildcard(listen)) return {};
+  const auto present = interface_addresses(IfUnknown::fail);
   std::vector<std::string> names;
   for (const std::string_view item : list_items(text)) {
     std::string name(item);
@@ -117,41 +120,30 @@ bool HostNics::refresh() {
 }
 
 void HostNics::read() {
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return;
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
-  std::vector<const ifaddrs*> with_address;
-  std::map<std::string, unsigned, std::less<>> flags;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    flags[entry->ifa_name] = entry->ifa_flags;
-    const int family = entry->ifa_addr != nullptr ? entry->ifa_addr->sa_family : AF_UNSPEC;
-    if (family == AF_INET || family == AF_INET6) with_address.push_back(entry);
-  }
+  const NetlinkSocketUse use(netlink_);
+  const std::optional<std::vector<ListedInterface>> all = list_interfaces();
+  if (!all) return;
   ways_.clear();
   for (size_t nic = 0; nic < statuses_.size(); ++nic) {
     NicStatus& status = statuses_[nic];
-    Interface& interface = interfaces_[nic] = {if_nametoindex(status.name.c_str())};
-    bool shares_subnet = false;
-    for (const ifaddrs* entry : with_address) {
-      if (entry->ifa_name != status.name) continue;
-      const Address own = to_address(entry->ifa_addr).with_port(listen_.port);
+    const auto found = std::ranges::find(*all, status.name, &ListedInterface::name);
+    const ListedInterface listed = found != all->end() ? *found : ListedInterface{};
+    Interface& interface = interfaces_[nic] = {listed.index};
+    for (const ListedInterface::Subnet& subnet : listed.subnets) {
+      const Address own = subnet.address.with_port(listen_.port);
       interface.addresses.insert(own.host == listen_.host ? interface.addresses.begin() : interface.addresses.end(),
                                  own);
-      shares_subnet |= own.is_ipv4() && std::ranges::any_of(with_address, [&](const ifaddrs* other) {
-                         return other->ifa_name != status.name &&
-                                common_prefix(own, to_address(other->ifa_addr)) >= prefix_length(entry->ifa_netmask);
-                       });
     }
     const NicState state = interface.index == 0                                       ? NicState::missing
-                           : (flags[status.name] & IFF_LOWER_UP) == 0                 ? NicState::down
+                           : !listed.has_carrier                                      ? NicState::down
                            : interface.addresses.empty() || has_lost_its_address(nic) ? NicState::no_address
                                                                                       : NicState::up;
-    if (state == NicState::up && status.state != state) {
+    if (state == NicState::up && (status.state != state || status.rate == Rate())) {
       const Rate rate = nic_rate_at(interface.addresses.front());
       status.rate = rate != kUnknownNicRate ? rate * slow_motion_ : Rate();
     }
     status.state = state;
-    interface.is_ipv4_ambiguous = shares_subnet && confuses_nics_on_a_subnet(status.name);
+    interface.is_ipv4_ambiguous = shares_ipv4_subnet(listed, *all) && confuses_nics_on_a_subnet(status.name);
     if (state == NicState::up || status.addresses.empty())
       status.addresses = addresses_for_peers(interface.addresses, interface.is_ipv4_ambiguous, listen_.is_ipv4());
   }
@@ -168,7 +160,9 @@ HostNics::Way& HostNics::way_of(const Rail& rail) {
   const std::pair key(rail.nic, Address{rail.host, 0, rail.nic == kAnyNic ? rail.zone : 0});
   if (const auto known = ways_.find(key); known != ways_.end()) return known->second;
   if (ways_.size() >= kMaxWays) ways_.clear();
+  const NetlinkSocketUse use(netlink_);
   const Way way = find_way(rail);
+  if (use.has_failed()) changes_.repeat();
   return ways_[key] = way;
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "platform/rail.h"
+#include "sockets/netlink.h"
 #include "sockets/route.h"
 #include "sockets/route_changes.h"
 
@@ -54,6 +55,7 @@ class HostNics {
   const Address listen_;
   const double slow_motion_;
   RouteChanges changes_;
+  Descriptor netlink_ = open_netlink_socket();  // There may be no descriptor to spare later.
   bool is_stale_ = true;
   std::vector<NicStatus> statuses_;
   std::vector<Interface> interfaces_;

@@ -8,13 +8,20 @@
 namespace taketurns {
 namespace {
 
-thread_local Descriptor* socket_in_use = nullptr;
+thread_local NetlinkSocketUse* current_use = nullptr;
 
 }  // namespace
 
-NetlinkSocketUse::NetlinkSocketUse(Descriptor& socket) : outer_(std::exchange(socket_in_use, &socket)) {}
+Descriptor open_netlink_socket() {
+  return Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+}
 
-NetlinkSocketUse::~NetlinkSocketUse() { socket_in_use = outer_; }
+NetlinkSocketUse::NetlinkSocketUse(Descriptor& socket) : socket_(socket), outer_(std::exchange(current_use, this)) {}
+
+NetlinkSocketUse::~NetlinkSocketUse() {
+  current_use = outer_;
+  if (outer_ != nullptr) outer_->has_failed_ |= has_failed_;
+}
 
 std::optional<ByteSpan> find_attribute(ByteSpan attributes, uint16_t type) {
   while (const std::optional<rtattr> head = value_in<rtattr>(attributes)) {
@@ -38,22 +45,46 @@ void NetlinkMessage::add(uint16_t type, ByteSpan value) {
 }
 
 std::optional<NetlinkMessage> NetlinkMessage::ask(uint16_t type) const {
-  constexpr size_t kMaxAnswer = 8192;
-  Descriptor own;
-  Descriptor& kernel = socket_in_use != nullptr ? *socket_in_use : own;
-  if (!kernel) kernel = Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
-  nlmsghdr head{static_cast<uint32_t>(sizeof(nlmsghdr) + body_.size()), type, NLM_F_REQUEST};
-  NetlinkMessage answer = *this;
-  answer.body_.reserve(kMaxAnswer);  // A later failure would leave the answer for the next query to read.
-  iovec parts[] = {{&head, sizeof head}, {answer.body_.data(), body_.size()}};
-  if (writev(kernel.get(), parts, 2) < 0) return std::nullopt;
+  std::optional<std::vector<NetlinkMessage>> answers = exchange(type, 0);
+  return answers && !answers->empty() ? std::optional(std::move(answers->front())) : std::nullopt;
+}
 
-  answer.body_.resize(kMaxAnswer);
-  parts[1] = {answer.body_.data(), kMaxAnswer};
-  const ssize_t length = readv(kernel.get(), parts, 2);
-  if (length < static_cast<ssize_t>(sizeof head + header_size_) || head.nlmsg_type == NLMSG_ERROR) return std::nullopt;
-  answer.body_.resize(length - sizeof head);
-  return answer;
+std::optional<std::vector<NetlinkMessage>> NetlinkMessage::exchange(uint16_t type, uint16_t flags) const {
+  // The socket goes back only once the whole answer has been read, or the next query would read the rest.
+  Descriptor kernel =
+      current_use != nullptr && current_use->socket_ ? std::move(current_use->socket_) : open_netlink_socket();
+  nlmsghdr head{static_cast<uint32_t>(sizeof head + body_.size()), type, static_cast<uint16_t>(NLM_F_REQUEST | flags)};
+  const iovec parts[] = {{&head, sizeof head}, {const_cast<std::byte*>(body_.data()), body_.size()}};
+  std::vector<NetlinkMessage> answers;
+  const Outcome outcome =
+      kernel && writev(kernel.get(), parts, 2) >= 0 ? read_answers(kernel.get(), answers) : Outcome::failed;
+  if (current_use != nullptr) {
+    current_use->has_failed_ |= outcome == Outcome::failed;
+    if (outcome != Outcome::failed) current_use->socket_ = std::move(kernel);
+  }
+  return outcome == Outcome::answered ? std::optional(std::move(answers)) : std::nullopt;
+}
+
+NetlinkMessage::Outcome NetlinkMessage::read_answers(int socket, std::vector<NetlinkMessage>& answers) const {
+  for (;;) {
+    const ssize_t length = recv(socket, nullptr, 0, MSG_PEEK | MSG_TRUNC);
+    std::vector<std::byte> datagram(std::max<ssize_t>(length, 0));
+    if (length <= 0 || recv(socket, datagram.data(), datagram.size(), 0) != length) return Outcome::failed;
+    for (ByteSpan rest = datagram; const std::optional<nlmsghdr> head = value_in<nlmsghdr>(rest);) {
+      if (head->nlmsg_len < sizeof *head || head->nlmsg_len > rest.size()) return Outcome::failed;
+      const ByteSpan body = rest.first(head->nlmsg_len).subspan(sizeof *head);
+      if (head->nlmsg_type == NLMSG_ERROR || head->nlmsg_type == NLMSG_DONE) {
+        errno = -value_in<int>(body).value_or(0);
+        return errno == 0                            ? Outcome::answered
+               : errno == ENOMEM || errno == ENOBUFS ? Outcome::failed
+                                                     : Outcome::refused;
+      }
+      if (body.size() < header_size_) return Outcome::failed;
+      answers.emplace_back(*this).body_.assign(body.begin(), body.end());
+      if ((head->nlmsg_flags & NLM_F_MULTI) == 0) return Outcome::answered;
+      rest = rest.subspan(std::min<size_t>(NLMSG_ALIGN(head->nlmsg_len), rest.size()));
+    }
+  }
 }
 
 }  // namespace taketurns

@@ -12,7 +12,10 @@
 
 namespace taketurns {
 
-/// While it lives, this thread's queries use the given socket, which the first of them opens. Opening and closing one
+/// It is empty if netlink is forbidden, or there is no descriptor to spare.
+Descriptor open_netlink_socket();
+
+/// While it lives, this thread's queries use the given socket, which they open if need be. Opening and closing one
 /// takes a lock that all the host's processes share, and costs far more than a query when many start together.
 class NetlinkSocketUse {
  public:
@@ -20,8 +23,15 @@ class NetlinkSocketUse {
   NetlinkSocketUse(const NetlinkSocketUse&) = delete;
   ~NetlinkSocketUse();
 
+  /// Whether a query has got no answer at all, so that what was concluded from it must not be kept.
+  bool has_failed() const { return has_failed_; }
+
  private:
-  Descriptor* outer_;
+  friend class NetlinkMessage;
+
+  Descriptor& socket_;
+  NetlinkSocketUse* outer_;
+  bool has_failed_ = false;
 };
 
 /// A value of fixed layout from the front of `bytes`, if they are long enough.
@@ -48,6 +58,8 @@ class NetlinkMessage {
   void add(uint16_t type, uint32_t value) { add(type, std::as_bytes(std::span(&value, 1))); }
   /// Sends it as a request of this type, such as RTM_GETROUTE. Returns nothing if the kernel answers with an error.
   std::optional<NetlinkMessage> ask(uint16_t type) const;
+  /// Asks for a whole table. Returns nothing, and sets errno, if that fails.
+  std::optional<std::vector<NetlinkMessage>> ask_for_all(uint16_t type) const { return exchange(type, NLM_F_DUMP); }
 
   template <typename Header>
   Header header() const {
@@ -58,7 +70,11 @@ class NetlinkMessage {
   }
 
  private:
+  enum class Outcome : uint8_t { answered, refused, failed };
+
   void append(ByteSpan bytes);
+  std::optional<std::vector<NetlinkMessage>> exchange(uint16_t type, uint16_t flags) const;
+  Outcome read_answers(int socket, std::vector<NetlinkMessage>& answers) const;
 
   size_t header_size_;
   std::vector<std::byte> body_;

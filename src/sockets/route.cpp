@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "os/descriptor.h"
+#include "sockets/host_interfaces.h"
 #include "sockets/netlink.h"
 #include "sockets/socket_address.h"
 
@@ -103,8 +104,9 @@ std::optional<HostRoute> find_route(const Address& peer, const Address& from, In
 
 InterfaceIndex interface_at(const Address& local) {
   if (local.zone != 0) return local.zone;
-  for (const auto& [name, address] : interface_addresses()) {
-    if (address.host == local.host) return if_nametoindex(name.c_str());
+  for (const ListedInterface& interface : list_interfaces().value_or(std::vector<ListedInterface>())) {
+    if (std::ranges::any_of(interface.subnets, [&](const auto& each) { return each.address.host == local.host; }))
+      return interface.index;
   }
   return 0;
 }

@@ -12,8 +12,11 @@ class RouteChanges {
 
   /// Whether anything may have changed since this last returned true. It asks the kernel only now and then.
   bool take(Time now);
+  /// Makes take() soon report a change, since the last one could not be followed up.
+  void repeat() { repeats_ = true; }
 
  private:
+  bool repeats_ = false;
   Descriptor notices_;
   Time read_again_{};
 };

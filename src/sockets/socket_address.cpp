@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <ifaddrs.h>
 #include <netdb.h>
 
 #include <algorithm>
@@ -13,6 +12,7 @@
 #include "base/host_and_port.h"
 #include "base/text.h"
 #include "os/descriptor.h"
+#include "sockets/host_interfaces.h"
 
 namespace taketurns {
 
@@ -47,16 +47,12 @@ Address local_address(int socket) {
   return to_address(address.get());
 }
 
-std::vector<std::pair<std::string, Address>> interface_addresses() {
+std::vector<std::pair<std::string, Address>> interface_addresses(IfUnknown if_unknown) {
+  const auto interfaces = list_interfaces();
+  if (!interfaces && if_unknown == IfUnknown::fail) checked(-1, "cannot list this host's interfaces through netlink");
   std::vector<std::pair<std::string, Address>> all;
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return all;
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const sockaddr* address = entry->ifa_addr;
-    if (address != nullptr && (address->sa_family == AF_INET || address->sa_family == AF_INET6)) {
-      all.emplace_back(entry->ifa_name, to_address(address));
-    }
+  for (const ListedInterface& interface : interfaces.value_or(std::vector<ListedInterface>())) {
+    for (const ListedInterface::Subnet& subnet : interface.subnets) all.emplace_back(interface.name, subnet.address);
   }
   return all;
 }
@@ -64,7 +60,7 @@ std::vector<std::pair<std::string, Address>> interface_addresses() {
 Address interface_address_toward(std::string_view name, const Address& peer) {
   std::vector<Address> found;
   std::set<std::string> names;
-  for (const auto& [interface, address] : interface_addresses()) {
+  for (const auto& [interface, address] : interface_addresses(IfUnknown::fail)) {
     if (interface == trimmed(name)) found.push_back(address);
     names.insert(interface);
   }

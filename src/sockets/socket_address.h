@@ -29,8 +29,10 @@ struct SocketAddress {
 Address to_address(const sockaddr* address);
 /// What `socket` is bound to. Throws Error(system).
 Address local_address(int socket);
-/// All of this host's addresses, each with its interface's name.
-std::vector<std::pair<std::string, Address>> interface_addresses();
+/// What to do if the kernel cannot be asked: return nothing, or throw Error(system).
+enum class IfUnknown : uint8_t { none, fail };
+/// All of this host's addresses, each with its interface's name. An interface's best ones come first.
+std::vector<std::pair<std::string, Address>> interface_addresses(IfUnknown if_unknown = IfUnknown::none);
 /// An address of that interface, of the peer's family and scope if it has one. Throws Error(invalid_argument).
 Address interface_address_toward(std::string_view name, const Address& peer);
 

@@ -1,0 +1,75 @@
+#include "sockets/host_interfaces.h"
+
+#include <netinet/in.h>
+// This must follow the C library's header.
+#include <linux/if.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/wildcard.h"
+#include "sockets/netlink.h"
+
+namespace taketurns {
+namespace {
+
+std::string text_in(ByteSpan bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), std::max<size_t>(bytes.size(), 1) - 1};
+}
+
+std::optional<ListedInterface::Subnet> subnet_in(const NetlinkMessage& entry) {
+  const auto header = entry.header<ifaddrmsg>();
+  // On a point-to-point link, the second attribute is the peer's address.
+  const ByteSpan octets = entry.find(IFA_LOCAL).value_or(entry.find(IFA_ADDRESS).value_or(ByteSpan()));
+  const size_t size = header.ifa_family == AF_INET ? sizeof(in_addr) : sizeof(in6_addr);
+  if (octets.size() != size || (header.ifa_flags & IFA_F_DADFAILED) != 0) return std::nullopt;
+  Address address = Address::ipv4(0, 0);
+  const size_t skipped = address.host.size() - size;
+  std::memcpy(&address.host[skipped], octets.data(), size);
+  if (is_link_local(address)) address.zone = header.ifa_index;
+  return {{address, static_cast<int>(8 * skipped) + header.ifa_prefixlen}};
+}
+
+auto drawbacks_of(const NetlinkMessage& entry) {
+  const auto header = entry.header<ifaddrmsg>();
+  // Addresses in 169.254.0.0/16 are often added without their scope.
+  const bool is_self_assigned =
+      header.ifa_family == AF_INET &&
+      value_in<std::array<uint8_t, 2>>(entry.find(IFA_LOCAL)) == std::array<uint8_t, 2>{169, 254};
+  return std::tuple(header.ifa_family, header.ifa_scope, is_self_assigned, header.ifa_flags & IFA_F_TENTATIVE,
+                    header.ifa_flags & IFA_F_DEPRECATED);
+}
+
+}  // namespace
+
+std::optional<std::vector<ListedInterface>> list_interfaces() {
+  NetlinkMessage question(ifinfomsg{});
+  question.add(IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
+  const auto links = question.ask_for_all(RTM_GETLINK);
+  auto addresses = links ? NetlinkMessage(ifaddrmsg{}).ask_for_all(RTM_GETADDR) : std::nullopt;
+  if (!addresses) return std::nullopt;
+  std::vector<ListedInterface> all;
+  std::map<InterfaceIndex, size_t> places;
+  for (const NetlinkMessage& link : *links) {
+    const auto header = link.header<ifinfomsg>();
+    places[header.ifi_index] = all.size();
+    all.push_back({static_cast<InterfaceIndex>(header.ifi_index), text_in(link.find(IFLA_IFNAME).value_or(ByteSpan())),
+                   (header.ifi_flags & IFF_LOWER_UP) != 0});
+  }
+  std::ranges::stable_sort(*addresses, {}, drawbacks_of);
+  for (const NetlinkMessage& entry : *addresses) {
+    const auto place = places.find(entry.header<ifaddrmsg>().ifa_index);
+    const std::optional<ListedInterface::Subnet> subnet = subnet_in(entry);
+    if (!subnet || place == places.end()) continue;
+    auto owner = all.begin() + static_cast<ptrdiff_t>(place->second);
+    if (const auto label = entry.find(IFA_LABEL); label && text_in(*label) != owner->name) {
+      const ListedInterface alias{owner->index, text_in(*label), owner->has_carrier};
+      owner = std::ranges::find(all, alias.name, &ListedInterface::name);
+      if (owner == all.end()) owner = all.insert(owner, alias);
+    }
+    owner->subnets.push_back(*subnet);
+  }
+  return all;
+}
+
+}  // namespace taketurns

@@ -1,0 +1,28 @@
+// This host's interfaces and their addresses.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sockets/route.h"
+
+namespace taketurns {
+
+struct ListedInterface {
+  struct Subnet {
+    Address address;
+    int prefix_length;  ///< An IPv4 address counts in its mapped form.
+  };
+
+  InterfaceIndex index;
+  std::string name;  ///< An alias such as eth0:1 is listed apart.
+  bool has_carrier;
+  /// The kernel's best sources come first: those of the widest scope that are ready and not deprecated. An address
+  /// that another host has claimed is left out.
+  std::vector<Subnet> subnets;
+};
+
+/// Returns nothing, and sets errno, if the kernel could not be asked.
+std::optional<std::vector<ListedInterface>> list_interfaces();
+
+}  // namespace taketurns

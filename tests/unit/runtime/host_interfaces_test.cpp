@@ -1,0 +1,32 @@
+#include "sockets/host_interfaces.h"
+
+#include <gmock/gmock.h>
+#include <sched.h>
+
+#include <thread>
+
+#include "sockets/socket_address.h"
+
+namespace taketurns {
+namespace {
+
+TEST(HostInterfaces, ListTheBestAddressFirst) {
+  if (geteuid() != 0) GTEST_SKIP() << "It needs root";
+  std::thread([] {
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    ASSERT_EQ(std::system("set -e; ip link add nic type bridge; add='ip address add dev nic';"
+                          "$add 169.254.1.1/16; $add 198.51.100.1/32 scope link; $add 192.0.2.1/24;"
+                          "$add 203.0.113.1/24 label nic:1;"
+                          "$add 2001:db8::1/64 nodad; $add 2001:db8::2/64 nodad preferred_lft 0; $add 2001:db8::3/64"),
+              0);
+    std::vector<std::string> listed;
+    for (const auto& [name, address] : interface_addresses()) listed.push_back(name + " " + to_string(address));
+    EXPECT_THAT(listed, testing::ElementsAre("nic 192.0.2.1:0", "nic 169.254.1.1:0", "nic 198.51.100.1:0",
+                                             "nic [2001:db8::1]:0", "nic [2001:db8::2]:0", "nic [2001:db8::3]:0",
+                                             "nic:1 203.0.113.1:0"));
+    EXPECT_EQ(to_string(Address::of_interface("nic", 7)), "192.0.2.1:7");
+  }).join();
+}
+
+}  // namespace
+}  // namespace taketurns
