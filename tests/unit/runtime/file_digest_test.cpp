@@ -1,5 +1,7 @@
 #include "transfer/file_digest.h"
 
+#include <fcntl.h>
+
 #include "crypto/fingerprint.h"
 #include "support/temporary_folder.h"
 #include "support/throws_error.h"
@@ -25,7 +27,7 @@ TEST_F(FileDigest, IsThatOfOnePassWhetherOrNotTheFileIsCached) {
     EXPECT_EQ(digest_range(file_, DigestKind::fingerprint, 42, begin, end), expected) << begin << " to " << end;
   }
   file_.sync();
-  file_.drop_cache();
+  ::posix_fadvise(file_.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   EXPECT_EQ(digest_range(file_, DigestKind::fingerprint, 0, 0, size), extend_fingerprint(0, bytes_));
 }
 
