@@ -55,6 +55,7 @@ Credentials Fence::present() const {
   Credentials credentials = own_;
   credentials.holder = holder_.incarnation;
   lease_.describe(credentials);
+  if (disk_ != nullptr && holder_opened_) credentials.holders_max_age = std::min(now() - *holder_opened_, kForever);
   if (is_retired_) {
     credentials.since_freeze = {};
   } else if (lease_.was_granted() && !accepts_new_peer_) {
@@ -155,6 +156,8 @@ Fence::Verdict Fence::judge_order(const Credentials& peer, std::optional<Time> m
 Fence::Verdict Fence::refuse(const Credentials& peer, std::optional<Time> made_after, Verdict refusal) {
   if (peer.epoch == 0 || peer.incarnation == holder_.incarnation) return refusal;
   if (!made_after) return Verdict::not_now;
+  // The peer may be unknown here only because it has been with this end's successor.
+  if (peer.holders_max_age && *made_after - with_drift(*peer.holders_max_age) > opened_) return Verdict::superseded;
   note_former_holder(*made_after, peer.age);
   const bool is_successor = own_.peer_incarnation != 0 && *made_after - with_drift(peer.age) >= holder_opened_by_;
   return is_successor ? Verdict::successor_has_lapsed : refusal;

@@ -44,6 +44,12 @@ void Lease::note_freezes() {
   }
 }
 
+bool Lease::was_slept_through() {
+  if (holds()) return false;
+  note_freezes();
+  return longest_freeze_ >= kLease;
+}
+
 void Lease::add_freeze(Duration length, Time began) {
   woke_at_ = std::chrono::floor<std::chrono::microseconds>(noted_at_ - opened_);  // A stamp is no more exact.
   length = std::min(length, woke_at_);

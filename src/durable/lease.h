@@ -32,6 +32,8 @@ class Lease {
   Duration age() const { return now() - opened_; }
   bool was_granted() const { return renewed_at_.has_value(); }
   bool holds() const { return disk_ == nullptr || (renewed_at_ && age() < *renewed_at_ + kLease); }
+  /// Whether a freeze alone has ended the lease, and nothing has renewed it yet.
+  bool was_slept_through();
 
   /// Call this soon after a long freeze, or it counts as one with those that follow it.
   void note_freezes();

@@ -119,6 +119,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   // outbox_attachment.cpp attaches to a receiver, and takes its frames.
   void rebind();
+  void look_for_receiver_again();
   bool admit(const Answer& answer);
   void on_detached_when_over(const Detached& detached);
   void fail_at_new_peer(const Cursor& committed);

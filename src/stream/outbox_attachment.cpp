@@ -95,6 +95,7 @@ void Outbox::on_frame(const Status& status) {
     return;
   }
   if (has_answer()) {
+    if (flow_.destination().has_name() && fence_.lease().was_slept_through()) return look_for_receiver_again();
     fence_.on_heartbeat(status.stamps);
     fence_.renew_lease(status.stamps.echoed);
   }
@@ -126,6 +127,13 @@ void Outbox::on_frame(const Status& status) {
   watch_for_impasse(status, handed_over);
   if (status.finished && reported_commit_.ended) mark_finished();
   on_queue_changed();
+}
+
+// The receiver may have been frozen and replaced too. The two would vouch for each other, so only the name can tell.
+void Outbox::look_for_receiver_again() {
+  flow_.doubt_name();
+  rebind();
+  request_soon();
 }
 
 // A Status shows life only as far as heartbeats and data get through to the receiver. Its silence includes any time for

@@ -7,6 +7,8 @@
 namespace taketurns {
 namespace {
 
+constexpr std::string_view kTakenOver =
+    "a later incarnation of this end has taken over. To replace that one, reopen the stream";
 constexpr std::string_view kLapse =
     "this end was frozen while its peer was away, so a successor may have taken over. If it has none, reopen the "
     "stream";
@@ -145,14 +147,16 @@ std::optional<Reset> StreamEnd::reset_for(const Binding& binding, Fence::Verdict
   constexpr auto kCode = static_cast<uint8_t>(ErrorCode::fenced);
   switch (verdict) {
     case Fence::Verdict::peer_is_superseded:
-      return Reset{binding, kCode, "a later process has taken this end over. To replace that one, reopen the stream"};
+      return Reset{binding, kCode, kTakenOver};
     case Fence::Verdict::peer_may_be_older:
       return Reset{binding, kCode,
                    "another process has held this end, and may be the later one. If it is not, reopen the stream",
                    true};
     case Fence::Verdict::peer_has_lapsed:
-    case Fence::Verdict::successor_has_lapsed:
       return Reset{binding, kCode, kLapse, true};
+    case Fence::Verdict::successor_has_lapsed:
+      return Reset{binding, kCode, "this end was forgotten, and an older one was served. To go on, reopen the stream",
+                   true};
     default:
       return std::nullopt;
   }
@@ -165,7 +169,7 @@ std::string StreamEnd::describe_new_peer() const {
       peer_role_, peer_role_ == "sender" ? "receiver" : "sender");
 }
 
-void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, "a later incarnation of this end has taken over"); }
+void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, kTakenOver); }
 
 void StreamEnd::throw_if_failed() const {
   if (error_) throw Error(*error_);

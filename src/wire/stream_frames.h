@@ -46,11 +46,13 @@ struct Credentials {
   uint64_t holder = 0;         // The incarnation of the peer that its state names.
   Tenure tenure = Tenure::open;
   uint64_t earlier_predecessor = 0;
+  std::optional<Duration> holders_max_age;
 
   static void fields(auto& self, auto& codec) {
     codec(self.incarnation, self.epoch, self.highest_epoch, self.peer_incarnation, self.peer_epoch, self.identity,
           self.peer_identity, self.predecessor, self.age, self.lock, self.peer_lock, self.downtime, self.earlier_watch,
-          self.longest_freeze, self.since_freeze, self.has_moved, self.holder, self.tenure, self.earlier_predecessor);
+          self.longest_freeze, self.since_freeze, self.has_moved, self.holder, self.tenure, self.earlier_predecessor,
+          self.holders_max_age);
   }
 };
 

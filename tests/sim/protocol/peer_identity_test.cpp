@@ -107,6 +107,28 @@ TEST_F(PeerIdentity, AStandbyThatComesAfterTheLeaseIsRefused) {
   EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
 }
 
+TEST_F(PeerIdentity, TwoEndsThatWakeTogetherGoOnOnlyIfTheNameStillLeadsThere) {
+  const Sink& sink = b.open_sink(kDurable);
+  SendStream& sender = open_by_name(kDurable);
+  for (const bool is_replaced : {false, true}) {
+    ASSERT_LT(time_to_deliver(sender, sink), 100ms);
+    bed.run_for(100ms);
+    for (Machine* machine : {&a, &b}) machine->host.pause();
+    if (is_replaced) {
+      Machine& successor = bed.add_machine();
+      successor.host.disk().replace(a.host.disk().files());
+      c_.host.disk().replace(b.host.disk().files());
+      c_.open_sink(kDurable);
+      successor.open_sender(c_, kDurable).send({messages[2]});
+      addresses_ = {c_.host.address()};
+    }
+    bed.run_for(10s);
+    for (Machine* machine : {&a, &b}) machine->host.resume();
+  }
+  EXPECT_EQ(time_to_deliver(sender, sink), kForever);
+  EXPECT_EQ(sender.acknowledged().messages, 2);
+}
+
 class MovedWorker : public PeerIdentity {
  protected:
   /// The worker on `c_` has waited there in vain for a sender. It now restarts with its state on `machine`.
