@@ -125,6 +125,37 @@ TEST_F(Lease, OpenBugAWipedReceiverServesAPredecessorThatWasCutOffOrBrieflyFroze
   }
 }
 
+// This looks like a receiver that was down for a while.
+TEST_F(Lease, OpenBugARestoredReceiverServesAPredecessorThatWasCutOff) {
+  deliver_all(kSeekable);
+  const SendStream& predecessor = *sender;
+  const sim::SimulatedDisk::Files backup = b.host.disk().files();
+  bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id() && packet.to != a.host.id(); };
+  sender = &other.open_sender(b, kSeekable);
+  deliver_more();
+  other.host.kill();
+  replace_disk(b, backup);
+  b.open_sink(kSeekable);
+  bed.filter = nullptr;
+  bed.run_for(1s);
+  expect_known_fault(predecessor.state() == StreamState::flowing, "the predecessor holds the stream");
+}
+
+// This looks like a job that was suspended. No packet of the successors reaches either end.
+TEST_F(Lease, OpenBugTwoEndsThatWereBothReplacedServeEachOther) {
+  deliver_all(kSeekable);
+  SendStream& predecessor = *sender;
+  for (Machine* machine : {&a, &b}) machine->host.pause();
+  Machine& standby = clone(b);
+  standby.open_sink(kSeekable);
+  sender = &clone(a).open_sender(standby, kSeekable);
+  deliver_more();
+  for (Machine* machine : {&a, &b}) machine->host.resume();
+  predecessor.send({messages[2]});
+  bed.run_for(1s);
+  expect_known_fault(sink->messages.size() > messages.size(), "the predecessors deliver");
+}
+
 TEST_F(Lease, SuccessorThatIsStillThereComesBeforeAPredecessorThatWasCutOff) {
   for (const bool had_attached : {false, true}) {
     for (const Loss loss : kLosses) {

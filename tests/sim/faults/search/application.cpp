@@ -135,11 +135,9 @@ class SendingApplication final : public Application {
                                                          --*held;
                                                          delete released;
                                                        });
-    incarnation_->awaits_room = !calls_->is_ready_for({*copy, copy});
-    if (incarnation_->awaits_room) return false;
+    if (!calls_->is_ready_for({*copy, copy})) return false;
     setup_.findings.trace("{} sends after {}", incarnation_->label, describe(place));
     calls_->send({*copy, copy});
-    incarnation_->queued_at = setup_.queue.now();
     next_.reset();
     if (setup_.random.chance(flush_chance_)) start_flush();
     return true;

@@ -155,13 +155,7 @@ void FailureChecker::on_silence(const Incarnation& end, Time since, Time now) {
   if (end.is_over() || silence <= std::chrono::seconds(1)) return;
   findings_.require(end.state != StreamState::flowing, end.label, "a stall shows within a second");
   const EndCase& own = stream_.ends[end.role];
-  // A sender whose end was delivered earlier has a new timeout for each message that it repeats. If its
-  // queue is full, it gets room only at the timeout, and the next one starts there.
-  const bool goes_on_alone =
-      end.role == kSender && (own.acknowledged.ended || end.start.ended) &&
-      now - end.queued_at <= own.timeout * (end.awaits_room ? 2 : 1) + std::chrono::milliseconds(10);
-  findings_.require(goes_on_alone || silence <= own.timeout + std::chrono::milliseconds(10), end.label,
-                    "a stream fails at its timeout");
+  findings_.require(silence <= own.timeout + std::chrono::milliseconds(10), end.label, "a stream fails at its timeout");
 }
 
 void FailureChecker::require_over() {

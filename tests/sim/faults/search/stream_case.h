@@ -45,8 +45,6 @@ struct Incarnation {
   Cursor start;
   Cursor handed_over;
   Cursor acknowledged;
-  Time queued_at;
-  bool awaits_room = false;  ///< It has found its queue full since then.
   /// Once a successor has flowed: the furthest commit that had been asked for by then.
   std::optional<uint64_t> fenced_at_byte;
   /// A successor was opened and delivered something during this freeze, up to that byte.

@@ -1,0 +1,259 @@
+// Plays every short history of openings, on whole endpoints. One end is away, frozen or cut off, while later processes
+// of both ends are opened on each kind of state. Then it returns, and must deliver nothing if a successor has.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "durable/lease.h"
+#include "protocol/testbed.h"
+
+namespace taketurns {
+namespace {
+
+enum Role : uint8_t { kSender, kReceiver };
+enum class Folder : uint8_t { same, copy, backup, empty };
+
+struct Opening {
+  Role role;
+  Folder folder;  ///< The first two are of the last process of this end. The backup is from when the elder left.
+  Duration then;  ///< Nothing else happens for this long.
+};
+
+struct Elder {
+  Role role;
+  bool is_frozen;
+  bool has_attached;
+  bool outlives_successor;
+};
+
+/// What a state has really recorded of the other end.
+struct Record {
+  bool has_elder = false;
+  bool has_successor = false;  ///< Only one that has delivered counts.
+};
+
+/// One opening, whose application sends or takes a message at each tick.
+class Process {
+ public:
+  Process(Machine& own, Role role, const Machine& dialled, Record found, std::function<void(Process&)> on_delivery)
+      : machine(own), record(found), on_delivery_(std::move(on_delivery)) {
+    const StreamOptions options{.durable = true, .seekable = true};
+    if (role == kSender) sender_ = &machine.open_sender(dialled, options);
+    if (role == kReceiver) receiver_ = &machine.open_receiver({options});
+    tick();
+  }
+
+  /// An acknowledgement of what is queued now may already be on its way.
+  void disregard_queue() { counted_ = sender_ != nullptr ? sender_->queued().messages : 0; }
+
+  Machine& machine;
+  Record record;
+  int deliveries = 0;
+
+ private:
+  void tick() {
+    sender_ != nullptr ? send() : take();
+    machine.transport->call_at(machine.transport->now() + 100ms, [this] { tick(); });
+  }
+  void send() {
+    static constexpr std::array kMessage{std::byte{1}};
+    if (sender_->state() == StreamState::opening) counted_ = sender_->queued().messages;
+    if (sender_->state() == StreamState::opening || sender_->state() == StreamState::failed) return;
+    if (const std::optional<Cursor> place = sender_->seek_request()) {
+      sender_->seek(*place);
+      counted_ = place->messages;
+    }
+    if (sender_->acknowledged().messages > counted_) {
+      counted_ = sender_->acknowledged().messages;
+      note_delivery();
+    }
+    if (sender_->state() != StreamState::failed && sender_->queued().messages <= counted_) sender_->send({kMessage});
+  }
+  void take() {
+    if (const std::optional<Message> message = receiver_->receive()) {
+      receiver_->commit(message->end);
+      note_delivery();
+    }
+  }
+  void note_delivery() {
+    ++deliveries;
+    on_delivery_(*this);
+  }
+
+  std::function<void(Process&)> on_delivery_;
+  SendStream* sender_ = nullptr;
+  ReceiveStream* receiver_ = nullptr;
+  uint64_t counted_ = 0;
+};
+
+enum class Outcome : uint8_t {
+  no_succession,
+  fenced,
+  // journal/fencing.md shows why no rule at the two ends can stop these three.
+  never_attached,
+  peer_restored,
+  first_start_within_lease,
+  stale_delivery,
+  successor_kept_out,
+};
+
+class History {
+ public:
+  explicit History(const Elder& elder) : facts_(elder), peer_role_(elder.role == kSender ? kReceiver : kSender) {
+    bed_.filter = [this](const sim::Datagram& packet) { return route(packet), false; };
+    is_cut_ = !elder.has_attached;
+    open(kReceiver, dialled_, {elder.has_attached});
+    open(kSender, bed_.add_machine(), {elder.has_attached});
+    elder_ = latest_[elder.role];
+    bed_.run_for(350ms);  // A message now waits at the receiver.
+    for (const Role role : {kSender, kReceiver}) backups_[role] = latest_[role]->machine.host.disk().files();
+    is_cut_ = true;
+    if (elder.is_frozen) elder_->machine.host.pause();
+    elder_->disregard_queue();
+  }
+  ~History() {
+    for (Process& process : processes_) process.machine.host.kill();
+  }
+
+  Outcome play(std::span<const Opening> openings) {
+    const Time left = bed_.now();
+    for (const Opening& opening : openings) {
+      replace(opening);
+      bed_.run_for(opening.then);
+    }
+    absence_ = bed_.now() - left;
+    Process& successor = *latest_[facts_.role];
+    if (facts_.outlives_successor) successor.machine.host.kill();
+    is_cut_ = false;
+    if (facts_.role == kReceiver) answering_ = &elder_->machine;
+    elder_->machine.host.resume();
+    bed_.run_for(kSuccessorsWait + 1s);
+    const auto loses_state = [](const Opening& each) { return each.folder > Folder::copy; };
+    if (outcome_ != Outcome::fenced || facts_.outlives_successor || std::ranges::any_of(openings, loses_state))
+      return outcome_;
+    answering_ = &latest_[kReceiver]->machine;
+    const int before = successor.deliveries;
+    bed_.run_for(kSuccessorsWait + 1s);
+    return successor.deliveries > before ? outcome_ : Outcome::successor_kept_out;
+  }
+
+ private:
+  void route(const sim::Datagram& packet) {
+    sim::Datagram moved = packet;
+    if (packet.to == dialled_.host.id()) moved.to = answering_->host.id();
+    if (packet.from == answering_->host.id()) moved.from = dialled_.host.id();
+    const sim::HostId elder = elder_->machine.host.id();
+    if (!is_cut_ || (packet.from != elder && moved.to != elder)) bed_.inject(moved, packet.bytes);
+  }
+
+  void open(Role role, Machine& machine, Record record) {
+    latest_[role] = &processes_.emplace_back(machine, role, dialled_, record, [this, role](const Process& process) {
+      if (role == facts_.role) on_delivery(process);
+    });
+    if (role == kReceiver) answering_ = &machine;
+  }
+
+  void replace(const Opening& opening) {
+    Process& last = *latest_[opening.role];
+    if (&last != elder_) last.machine.host.kill();
+    Machine& machine = opening.folder == Folder::same ? last.machine : bed_.add_machine();
+    machine.host.kill();
+    if (opening.folder == Folder::copy) machine.host.disk().replace(last.machine.host.disk().files());
+    if (opening.folder == Folder::backup) machine.host.disk().replace(backups_[opening.role]);
+    machine.restart();
+    const Record restored{facts_.has_attached && opening.folder == Folder::backup};
+    open(opening.role, machine, opening.folder <= Folder::copy ? last.record : restored);
+  }
+
+  void on_delivery(const Process& process) {
+    Record& peer = latest_[peer_role_]->record;
+    if (&process != elder_) {
+      peer.has_successor = true;
+      successors_peer_knew_elder_ |= peer.has_elder;
+      outcome_ = std::max(outcome_, Outcome::fenced);
+    } else if (outcome_ == Outcome::fenced) {
+      outcome_ = judge_stale_delivery(peer);
+    }
+  }
+
+  Outcome judge_stale_delivery(const Record& peer) const {
+    if (facts_.has_attached && absence_ < kLease && !successors_peer_knew_elder_)
+      return Outcome::first_start_within_lease;
+    if (peer.has_successor || (facts_.is_frozen && absence_ >= kMaxFreezeWithoutLease)) return Outcome::stale_delivery;
+    if (!facts_.has_attached) return Outcome::never_attached;
+    return peer.has_elder ? Outcome::peer_restored : Outcome::stale_delivery;
+  }
+
+  const Elder facts_;
+  const Role peer_role_;
+  Testbed bed_;
+  Machine& dialled_ = bed_.add_machine();
+  Machine* answering_ = &dialled_;
+  std::deque<Process> processes_;
+  std::array<Process*, 2> latest_{};
+  Process* elder_ = nullptr;
+  std::array<sim::SimulatedDisk::Files, 2> backups_;
+  bool is_cut_ = false;
+  bool successors_peer_knew_elder_ = false;
+  Duration absence_ = kForever;  // This is known once the elder has returned.
+  Outcome outcome_ = Outcome::no_succession;
+};
+
+class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, bool, bool>> {
+ protected:
+  void search(size_t length, const std::vector<Duration>& delays) {
+    extend(length, delays);
+    EXPECT_GT(counts_[Outcome::fenced], 0);
+    for (const auto& [outcome, count] : counts_)
+      RecordProperty(fmt::format("outcome{}", static_cast<int>(outcome)), count);
+  }
+
+ private:
+  void extend(size_t length, const std::vector<Duration>& delays) {
+    const bool has_successor = std::ranges::count(openings_, elder_.role, &Opening::role) > 0;
+    if (openings_.size() == length) return has_successor ? play() : void();
+    for (const Role role : {kSender, kReceiver}) {
+      for (const Folder folder : {Folder::same, Folder::copy, Folder::backup, Folder::empty}) {
+        if (role == elder_.role && !has_successor && folder == Folder::same) continue;  // The elder has locked it.
+        for (const Duration delay : delays) {
+          openings_.push_back({role, folder, delay});
+          extend(length, delays);
+          openings_.pop_back();
+        }
+      }
+    }
+  }
+
+  void play() {
+    const Outcome outcome = History(elder_).play(openings_);
+    if (++counts_[outcome] > 5 || outcome < Outcome::stale_delivery) return;
+    std::string text = outcome == Outcome::stale_delivery ? "the elder delivered after" : "nobody delivered after";
+    for (const auto& [role, folder, then] : openings_) {
+      text += fmt::format(" [{}, {}, {}]", role == kSender ? "sender" : "receiver",
+                          std::array{"same", "copy", "backup", "empty"}[static_cast<size_t>(folder)], to_string(then));
+    }
+    ADD_FAILURE() << text;
+  }
+
+  const Elder elder_{get<0>(GetParam()), get<1>(GetParam()), get<2>(GetParam()), get<3>(GetParam())};
+  std::vector<Opening> openings_;
+  std::map<Outcome, int> counts_;
+};
+
+// The delays and their sums lie on both sides of 0.3 s, 0.8 s, the lease and a successor's wait.
+TEST_P(EverySuccession, OfTwoOpenings) { search(2, {20ms, 250ms, 450ms, 850ms, 2900ms, 3100ms, 3700ms}); }
+
+TEST_P(EverySuccession, OfThreeOpenings) { search(3, {450ms, 3700ms}); }
+
+std::string name_of(const testing::TestParamInfo<EverySuccession::ParamType>& info) {
+  const auto [role, is_frozen, has_attached, outlives_successor] = info.param;
+  return fmt::format("{}{}{}{}", is_frozen ? "Frozen" : "CutOff", has_attached ? "" : "New",
+                     role == kSender ? "Sender" : "Receiver", outlives_successor ? "Alone" : "");
+}
+
+INSTANTIATE_TEST_SUITE_P(, EverySuccession,
+                         testing::Combine(testing::Values(kSender, kReceiver), testing::Bool(), testing::Bool(),
+                                          testing::Bool()),
+                         name_of);
+
+}  // namespace
+}  // namespace taketurns
