@@ -1,6 +1,6 @@
 #!/bin/bash
 # S4, S10: a closed stream's endpoint repeats the news that the end is acknowledged until the timeout. A durable receiver is killed
-# between its commit of the end and that news. The sender finishes at its call's deadline, closes the stream and stays up.
+# between its commit of the end and that news. The sender gives up at its call's deadline, closes the stream and stays up.
 # Outbox::last_words() has no Offer, so the restarted receiver never hears them, and its commit fails with `peer_silent`.
 # In the control the sender leaves the finished stream open.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
@@ -15,7 +15,7 @@ receiver.start_commit(place=end)
 require(until(lambda: sender.acknowledged().ended))
 two.kill()
 drop()
-require(finish.result() is True)
+require(attempt(finish.result) == "deadline" and sender.acknowledged().ended)
 if not CONTROL:
     sender.close()
 result = attempt(Worker(B, "r").receiver(**DURABLE, timeout=4).commit, place=end) or "success"

@@ -8,7 +8,7 @@ import sys, taketurns as tt
 from check import *
 source, first = [b"old %05d" % number for number in range(20_000)], sys.argv[1:]
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=10,
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=10, accepts_new_peer=True,
                               resume_from=None if CONTROL else tt.Cursor())
 def deliver(count):
     while True:

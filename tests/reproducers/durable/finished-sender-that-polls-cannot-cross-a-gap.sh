@@ -1,7 +1,6 @@
 #!/bin/bash
-# S4: a finished sender repeats its messages without its receiver, beyond its queue's limit. Its state has a gap, because it was
-# lost once. It sends with no wait and tries again every 0.3 s. Outbox::go_on_alone() empties the queue at the timeout, but gives more
-# time only if a thread is blocked just then, so the stream fails with `peer_silent`. In the control each send blocks.
+# S4: a finished sender repeats its messages, beyond its queue's limit. Its state has a gap, because it was lost once. It sends
+# with no wait and tries again every 0.3 s, and must get room until it has finished. In the control each send blocks.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 two = Worker(B, "r")
 receiver = two.receiver(**DURABLE)
@@ -17,6 +16,7 @@ sender = one.sender(B, **DURABLE, resume_from=place)
 require(sender.send(data=b"x" * 1000, times=10) and sender.finish())
 one.kill()
 two.kill()
+Worker(B, "r").receiver(**DURABLE).start("drain")
 sender = Worker(A, "s").sender(B, **DURABLE, resume_from=START, timeout=2, queue_limit=4000)
 try:
     for _ in range(40):

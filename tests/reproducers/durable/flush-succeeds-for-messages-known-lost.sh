@@ -5,7 +5,7 @@
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 target = Worker(B, "r")
 target.receiver(**SEEKABLE).start("drain")
-sender = Worker(A, "s").sender(B, **SEEKABLE, timeout=2)
+sender = Worker(A, "s").sender(B, **SEEKABLE, timeout=2, accepts_new_peer=1)
 require(sender.send(data=b"step", times=10) and until(lambda: sender.acknowledged().messages == 10))
 target.kill(), wipe("r")
 target = Worker(B, "r")

@@ -1,7 +1,6 @@
 #!/bin/bash
-# S11: a stream was delivered whole under release 0.2, and both programs are run again after the upgrade. The receiver
-# finishes at once from its state and exits. The sender's finish fails with `peer_silent`, on every rerun: format 1 names
-# no receiver, so needs_no_peer() never holds. Release 0.2 finishes after 1 s. The control delivers it on this build.
+# S11: a stream was delivered whole under release 0.2, and both programs are run again after the upgrade. Format 1 names no
+# receiver, and the sender's finish failed with `peer_silent` on every rerun. The control delivers it on this build.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import sys, taketurns as tt
@@ -26,7 +25,8 @@ first receiver.py &
 first sender.py || exit 2
 wait
 for rerun in 1 2; do
-  new receiver.py || exit 2
+  new receiver.py &
   new sender.py "rerun $rerun"
+  wait $! || exit 1
 done
 conclude

@@ -28,7 +28,7 @@ def play(has_attached, loss):
     sleep(0 if has_attached else 0.8)
     shell("cp -a r backup")
     new = Worker(C, "new")
-    successor = new.sender(B, **SEEKABLE)
+    successor = new.sender(B, **SEEKABLE, accepts_new_peer=1)
     require(send(successor, b"step 0", b"step 1"))
     worker.kill()
     drop()
