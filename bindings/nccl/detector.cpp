@@ -40,18 +40,18 @@ void Detector::stop() {
   });
 }
 
-std::shared_ptr<PeerFate> Detector::follow(const Identity& peer, const std::optional<Key>& key) {
+std::shared_ptr<PeerFate> Detector::follow(const Identity& peer, const Key& peers_key, bool probes) {
   auto fate = std::make_shared<PeerFate>();
   fate->card = peer.card();
-  home_.post([this, fate, peer, key] {
-    if (!is_stopped_) subscribe(fate, peer, key);
+  const PeerRoute route{.address = peer.address(address_), .key = peers_key, .is_dialled = probes};
+  home_.post([this, fate, peer, route] {
+    if (!is_stopped_) subscribe(fate, peer, route);
   });
   return fate;
 }
 
-void Detector::subscribe(const std::shared_ptr<PeerFate>& fate, const Identity& peer, const std::optional<Key>& key) {
+void Detector::subscribe(const std::shared_ptr<PeerFate>& fate, const Identity& peer, const PeerRoute& route) {
   monitor_->introduce(peer.addresses(address_));
-  const PeerRoute route{.address = peer.address(address_), .key = key, .is_dialled = key.has_value()};
   const auto on_change = [this, fate](int, PeerState state) {
     fate->state = state;
     if (state == PeerState::ended || state == PeerState::replaced) subscriptions_.at(fate).clear();
@@ -81,10 +81,6 @@ void Detector::forget(const std::shared_ptr<PeerFate>& fate, bool has_left) {
   home_.post([this, fate, has_left] {
     if (const auto entry = subscriptions_.extract(fate); entry && has_left) entry.mapped().excuse(0);
   });
-}
-
-void Detector::open_line(const Identity& peer, const Key& key) {
-  home_.post([this, peer, key] { monitor_->open_line(peer.card(), peer.address(address_), key); });
 }
 
 }  // namespace taketurns::nccl

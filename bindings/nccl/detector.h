@@ -31,18 +31,16 @@ class Detector {
   /// Null if deaths are to show only as silence.
   Witness* witness() const { return monitor_->witness(); }
 
-  /// With the peer's key, this end does the probing for both. Following ends by itself with a death, a restart or a
-  /// silence that has lasted too long, so that verdict stays.
-  std::shared_ptr<PeerFate> follow(const Identity& peer, const std::optional<Key>& key);
+  /// One end of a pair `probes` for both. Following ends by itself with a death, a restart or a silence that has lasted
+  /// too long, so that verdict stays.
+  std::shared_ptr<PeerFate> follow(const Identity& peer, const Key& peers_key, bool probes);
   /// Whether the witness may be about to reach the peer.
   bool is_connecting(const PeerFate& fate) const;
   /// If the peer `has_left` in order, nobody takes its silence for a loss.
   void forget(const std::shared_ptr<PeerFate>& fate, bool has_left);
-  /// As PeerMonitor::open_line().
-  void open_line(const Identity& peer, const Key& key);
 
  private:
-  void subscribe(const std::shared_ptr<PeerFate>& fate, const Identity& peer, const std::optional<Key>& key);
+  void subscribe(const std::shared_ptr<PeerFate>& fate, const Identity& peer, const PeerRoute& route);
 
   const Config& config_;
   SharedReactor& home_;

@@ -42,8 +42,7 @@ struct Identity {
                  .port = listening.port,
                  .witness_port = static_cast<uint16_t>(card.port),
                  .process = static_cast<uint32_t>(getpid()),
-                 .endpoint = std::bit_cast<Word>(card.id),
-                 .witness_proof = std::bit_cast<Word>(card.proof)};
+                 .endpoint = std::bit_cast<Word>(card.id)};
     gethostname(own.host_name.data(), own.host_name.size());  // A longer name is cut short.
     const std::vector<std::byte> list = encode_addresses(others, kRoomForAddresses);
     if (list.empty()) return own;
@@ -60,7 +59,7 @@ struct Identity {
 
   Witness::Card card() const {
     if (witness_port == 0) return {};
-    return {std::bit_cast<uint64_t>(endpoint), std::bit_cast<uint64_t>(witness_proof), witness_port};
+    return {std::bit_cast<uint64_t>(endpoint), witness_port};
   }
 
   /// The same with those of further NICs, as a Peer's text. A session tells of the rest.
@@ -82,7 +81,6 @@ struct Identity {
   std::array<char, 32> host_name{};  ///< After its final zero come the addresses of further NICs.
   uint32_t process = 0;
   Word endpoint{};  ///< Tells the endpoint from an earlier one at its address.
-  Word witness_proof{};
 };
 
 /// A public random number, from which holders of the user's key derive one endpoint's key. So jobs stay apart.
@@ -99,7 +97,7 @@ struct KeyNonce {
 struct Handle {
   using Tag = std::array<std::byte, 16>;
 
-  static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '4'};
+  static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '5'};
 
   /// Throws Error(incompatible) for the handle of another transport or release.
   static Handle read(const void* bytes) {

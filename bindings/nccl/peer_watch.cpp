@@ -16,8 +16,6 @@ constexpr Duration kSilenceBeforeWarning = 1500ms;
 // NCCL opens a communicator's connections to a peer together, so they still share one watch or a few.
 constexpr Duration kMaxSharingTime = 1s;
 
-uint64_t topic_of(const Token& stream) { return read_header<uint64_t>(std::as_bytes(std::span(stream))); }
-
 }  // namespace
 
 PeerWatch::PeerWatch(Engine& engine, const Handle& handle)
@@ -27,7 +25,7 @@ PeerWatch::PeerWatch(Engine& engine, const Handle& handle)
   sender_ = engine.transport().open_sender(shard.address(engine.address()), stream_name(token_),
                                            {{.timeout = kForever, .slow_heartbeat = true}, true, key});
   engine.transport().introduce(shard.addresses(engine.address()));
-  fate_ = engine.detector().follow(peer_, key);
+  fate_ = engine.detector().follow(peer_, key, /*probes=*/true);
 }
 
 PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
@@ -37,10 +35,7 @@ PeerWatch::PeerWatch(Engine& engine, const Introduction& introduction)
       receiver_(engine.transport().open_receiver(
           stream_name(token_),
           {{.timeout = kForever, .on_change = [this] { read_receipts(); }, .slow_heartbeat = true}})),
-      senders_key_(engine.key_for(introduction.nonce)),
-      fate_(engine.detector().follow(peer_, std::nullopt)) {
-  engine.detector().open_line(peer_, *senders_key_);
-}
+      fate_(engine.detector().follow(peer_, engine.key_for(introduction.nonce), /*probes=*/false)) {}
 
 PeerWatch::~PeerWatch() {
   despite_exceptions([this] { engine_.detector().forget(fate_, false); });
@@ -57,18 +52,6 @@ uint64_t PeerWatch::send(const Receipt& receipt) {
   return sender_->queued().messages;
 }
 
-bool PeerWatch::leave_word(const Token& stream, uint64_t messages) {
-  Witness* const witness = engine_.detector().witness();
-  if (witness == nullptr) return false;
-  lacks_line_ = !witness->leave_word(peer_.card(), {topic_of(stream), messages});
-  return !lacks_line_;
-}
-
-uint64_t PeerWatch::word_on(const Token& stream) const {
-  const Witness* const witness = engine_.detector().witness();
-  return witness != nullptr ? witness->word_of(peer_.card(), topic_of(stream)).value_or(0) : 0;
-}
-
 void PeerWatch::read_receipts() {
   try {
     while (const std::optional<Message> message = receiver_->receive()) {
@@ -83,17 +66,8 @@ void PeerWatch::read_receipts() {
 }
 
 void PeerWatch::check(bool in_use) {
+  if (!verdict_) look_for_cause();
   if (verdict_) return;
-  const Witness* const witness = engine_.detector().witness();
-  hears_words_ = !senders_key_ && witness != nullptr && witness->hears_words(peer_.card());
-  if (!cause_) look_for_cause();
-  if (cause_) {
-    const bool words_may_come = hears_words_ && witness->sight_of(peer_.card()) == Witness::Sight::ended;
-    waited_for_words_ += kCheckInterval;
-    if (!words_may_come || waited_for_words_ >= engine_.config().silence) verdict_ = cause_;
-    return;
-  }
-  if (std::exchange(lacks_line_, false)) engine_.detector().open_line(peer_, *senders_key_);
   if (fate_->state == PeerState::alive) {
     if (std::exchange(has_warned_, false)) log(LogLevel::warn, (peer_.describe() + " answers again").c_str());
     silence_ = {};
@@ -118,7 +92,7 @@ void PeerWatch::look_for_cause() {
 }
 
 void PeerWatch::give_up(const Error& error) {
-  cause_ = error;
+  verdict_ = error;
   sender_.reset();
   receiver_.reset();
 }

@@ -16,7 +16,7 @@ class Engine;
 inline constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
 
 /// Gives the connections to a peer, or those from it, the verdict of the process's detector. It also carries
-/// their receipts in an urgent stream, and their receivers' last words.
+/// their receipts in an urgent stream.
 class PeerWatch {
  public:
   /// For connections to the handle's listener.
@@ -52,14 +52,6 @@ class PeerWatch {
   }
   void unsubscribe(const Token& stream) { subscribers_.erase(stream); }
 
-  /// Tells the sender how many of a stream's messages were delivered. Returns whether it will hear that even if this
-  /// process is killed now.
-  bool leave_word(const Token& stream, uint64_t messages);
-  /// The latest such count from the receiver, or zero.
-  uint64_t word_on(const Token& stream) const;
-  /// Whether more words could come, at the last check().
-  bool hears_words() const { return hears_words_; }
-
  private:
   const Stream& stream() const { return sender_ ? static_cast<const Stream&>(*sender_) : *receiver_; }
   void read_receipts();
@@ -73,15 +65,10 @@ class PeerWatch {
   std::unique_ptr<SendStream> sender_;
   std::unique_ptr<ReceiveStream> receiver_;
   std::map<Token, std::function<void(uint64_t)>> subscribers_;
-  std::optional<Key> senders_key_;
   std::shared_ptr<PeerFate> fate_;
-  bool lacks_line_ = false;
-  bool hears_words_ = false;
   Duration silence_{};
   bool has_answered_ = false;
   bool has_warned_ = false;
-  std::optional<Error> cause_;  // It becomes the verdict once the peer's last words are here.
-  Duration waited_for_words_{};
   std::optional<Error> verdict_;
 };
 

@@ -33,7 +33,7 @@ class ClosingBarrier {
  public:
   struct Token {
     ElementType element;
-    int32_t stated_by = 0;  // The rank whose type that is.
+    int64_t stated_by = 0;  // The rank whose type that is.
   };
 
   /// The pattern must outlive it.

@@ -27,10 +27,11 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                    .on_lost = callbacks_.on_death,
                    .on_limit = [this](int rank, uint64_t collectives) { scheduler_.on_loss(rank, collectives); },
                    .collectives_closing = [this] { return scheduler_.closing(); },
+                   .collectives_passed = [this] { return scheduler_.passed(); },
+                   .on_passed = [this](uint64_t collectives) { scheduler_.on_finished_elsewhere(collectives); },
                    .on_grace_period = std::bind_front(&Communicator::on_grace_period, this),
                    .collectives_called = [this] { return scheduler_.submitted(); },
-                   .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); },
-                   .on_words = std::bind_front(&Communicator::on_witness_change, this)}),
+                   .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); }}),
       point_to_point_(membership_, options.timeout_after_death, [this] { continue_closing(); }),
       scheduler_(environment, membership_, [this] { on_scheduler_change(); }),
       order_(std::bind_front(&Scheduler::submit, &scheduler_)),
@@ -116,7 +117,10 @@ void Communicator::on_scheduler_change() {
 }
 
 std::optional<Progress> Communicator::progress() const {
-  if (stopped_) return Progress{held_at_stop_, scheduler_.succeeded(), stopped_->code() == ErrorCode::incompatible};
+  if (stopped_) {
+    const uint64_t held = std::min(held_at_stop_, mismatched_collective(*stopped_).value_or(UINT64_MAX));
+    return Progress{held, std::min(held, scheduler_.passed())};
+  }
   if (!scheduler_.is_empty() || order_.first_held() != nullptr) return std::nullopt;
   return Progress{scheduler_.succeeded(), scheduler_.succeeded()};
 }
@@ -128,7 +132,7 @@ void Communicator::on_progress_elsewhere(const Progress& progress) {
 }
 
 void Communicator::change(const ChangeOptions& options, std::function<void(const Succession::Outcome&)> on_outcome) {
-  if (refusal_) return on_outcome(*refusal_);
+  if (outcome_) return on_outcome(*outcome_);
   on_outcome_ = std::move(on_outcome);
   meter_.begin_call();
   succession_.request(options);
@@ -141,7 +145,7 @@ void Communicator::on_outcome(const Succession::Outcome& outcome) {
     const uint64_t dropped = held_at_stop_ - std::min(held_at_stop_, next->charter.collectives + 1);
     ids_in_doubt_.resize(ids_in_doubt_.size() - std::min<size_t>(dropped, ids_in_doubt_.size()));
     callbacks_.on_settled(ids_in_doubt_);
-  } else if (const auto& error = std::get<Error>(refusal_.emplace(outcome)); succession_.is_bound()) {
+  } else if (const auto& error = std::get<Error>(outcome_.emplace(outcome)); succession_.is_bound()) {
     membership_.fail_alone(error);
   } else if (phase_ == Phase::open) {
     leave(error);
@@ -193,11 +197,6 @@ void Communicator::close(std::function<void()> on_closed) {
   continue_closing();
 }
 
-void Communicator::on_witness_change() {
-  point_to_point_.read_words();
-  scheduler_.read_words();
-}
-
 void Communicator::continue_closing() {
   const auto waits_until = [this](Time limit) {
     if (environment_.transport.awake() >= limit) return false;
@@ -218,8 +217,7 @@ void Communicator::continue_closing() {
 void Communicator::leave(const Error& error) {
   if (std::exchange(phase_, Phase::leaving) == Phase::open)
     timer_.fire_by(closing_since_ = environment_.transport.awake());
-  point_to_point_.end_words();
-  membership_.leave(std::max(scheduler_.succeeded(), elsewhere_.passed));
+  membership_.leave(scheduler_.passed());
   stop(error);
 }
 

@@ -43,9 +43,12 @@ class Communicator {
   void fail(const Error& error) { membership_.fail(error); }
   /// Fails the group on every rank, for a cause that lies in this process.
   void fail_locally(const Error& error);
-  void on_witness_change();
+  /// The join may be waiting for a connection.
+  void on_witness_change() { scheduler_.resume(); }
   /// Once the collectives so far have ended, agrees on the next generation, which ends this one. Call it once at most.
   void change(const ChangeOptions& options, std::function<void(const Succession::Outcome&)> on_outcome);
+  /// The next change() has this outcome, which was agreed before the program could ask.
+  void keep_outcome(const Succession::Next& next) { outcome_ = next; }
   void give_up_change(const Error& error) { succession_.withdraw(error); }
   size_t applicants() const { return succession_.applicants().size(); }
   /// `on_closed` is posted within two seconds, when every operation has been finished. The endpoint goes on telling
@@ -91,7 +94,7 @@ class Communicator {
   std::vector<uint64_t> ids_in_doubt_;  // Those of the last of these collectives, which had not succeeded.
   Progress elsewhere_;                  // That of the ranks that have asked for a change.
   bool has_joined_ = false;
-  std::optional<Succession::Outcome> refusal_;  // It is kept for change(), if it comes before that.
+  std::optional<Succession::Outcome> outcome_;  // It is kept for change(), if it comes before that.
   std::function<void(const Succession::Outcome&)> on_outcome_;
   Phase phase_ = Phase::open;
   std::function<void()> on_closed_;

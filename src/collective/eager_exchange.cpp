@@ -2,20 +2,19 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cassert>
+#include <set>
 #include <utility>
 
 #include "membership/control_message.h"
+#include "membership/farewell.h"
 
 namespace taketurns::collective {
 namespace {
 
 /// This exceeds the neighbours of a join, who must all be able to compare their lists at once.
 constexpr size_t kMaxOpening = 32;
-
-[[noreturn]] void throw_mismatch(uint64_t sequence, const std::string& cause) {
-  throw Error(ErrorCode::incompatible, fmt::format("the ranks differ in collective {}: {}", sequence, cause));
-}
 
 }  // namespace
 
@@ -80,8 +79,8 @@ void EagerExchange::read(int peer) {
   bool is_awaited = false;
   while (std::optional<Message> message = channels_.receive(peer)) {
     Input bytes = message->payload.bytes;
-    const auto [sequence, is_token, awaits_commit] = take_header<Header>(bytes);
-    is_awaited |= awaits_commit != 0;
+    const auto [sequence, is_token] = take_header<Header>(bytes);
+    is_awaited |= is_token != 0;
     if (sequence < opened_) {
       deliver(peer, std::move(message->payload));
     } else {
@@ -92,7 +91,7 @@ void EagerExchange::read(int peer) {
 }
 
 void EagerExchange::deliver(int peer, Payload message) {
-  const auto [sequence, is_token, awaits_commit] = take_header<Header>(message.bytes);
+  const auto [sequence, is_token] = take_header<Header>(message.bytes);
   const auto self = [this] { return membership_.name(rank_); };
   const auto entry = calls_.find(sequence);
   // All ranks agreed on a call that has finished. Only a barrier finishes without its signatures, and this is one of
@@ -101,13 +100,18 @@ void EagerExchange::deliver(int peer, Payload message) {
   Call& call = *entry->second;
   if (is_token != 0) {
     const auto token = take_header<ClosingBarrier::Token>(message.bytes);
+    if (!message.bytes.empty()) {
+      if (const auto other = take_header<Signature>(message.bytes); !agree(call.plan_->call, other))
+        throw mismatch_in(sequence, describe_mismatch(call.plan_->call, other, self(), membership_.name(peer)));
+    }
     const ClosingBarrier::Token& known = call.barrier_->known();
     if (!call.barrier_->take(peer, token)) {
-      throw_mismatch(sequence, known.element.goes_with(token.element)
-                                   ? fmt::format("{} and {} are not in the same group", self(), membership_.name(peer))
-                                   : fmt::format("in {}, {} has {}, but {} has {}", describe(call.plan_->call),
-                                                 membership_.name(known.stated_by), known.element.name(),
-                                                 membership_.name(token.stated_by), token.element.name()));
+      throw mismatch_in(sequence,
+                        known.element.goes_with(token.element)
+                            ? fmt::format("{} and {} are not in the same group", self(), membership_.name(peer))
+                            : fmt::format("in {}, {} has {}, but {} has {}", describe(call.plan_->call),
+                                          membership_.name(static_cast<int>(known.stated_by)), known.element.name(),
+                                          membership_.name(static_cast<int>(token.stated_by)), token.element.name()));
     }
     return;
   }
@@ -117,7 +121,7 @@ void EagerExchange::deliver(int peer, Payload message) {
     const Signature& own = found == call.links_.end() ? call.plan_->call : found->second.signature;
     const auto other = take_header<Signature>(message.bytes);
     if (found == call.links_.end() || !agree(own, other))
-      throw_mismatch(sequence, describe_mismatch(own, other, self(), membership_.name(peer)));
+      throw mismatch_in(sequence, describe_mismatch(own, other, self(), membership_.name(peer)));
     found->second.is_verified = true;
     --call.unverified_;
   }
@@ -168,31 +172,22 @@ void EagerExchange::flush(Call& call) {
   call.unflushed_.clear();
 }
 
+// A barrier closes without waiting for its signatures, so each of its tokens carries one.
 bool EagerExchange::pass_barrier(Call& call) {
   assert(call.unflushed_.empty());
   while (const std::optional<int> peer = call.barrier_->next_to_tell()) {
-    const Header header{call.sequence_, 1, have_lines_.contains(*peer) ? 0U : 1U};
-    channels_.send(*peer, encode_message(header, bytes_of(call.barrier_->known())));
-    call.tokens_at_risk_.emplace_back(*peer, channels_.messages_sent(*peer));
+    const TokenMessage message{{call.sequence_, 1}, call.barrier_->known()};
+    const Signature& own = call.plan_->call;
+    channels_.send(*peer, encode_message(message, own.kind == CallKind::barrier ? bytes_of(own) : Input()));
+    call.tokens_sent_.emplace_back(*peer, channels_.messages_sent(*peer));
   }
   return call.barrier_->is_passed();
 }
 
-// A peer that has its token gets the word too, since that tells it that its own token needs no acknowledgement.
-bool EagerExchange::secure_tokens(Call& call) {
-  assert(call.barrier_->is_passed() && &call == calls_.begin()->second);
-  Words& words = membership_.words();
-  const bool is_first_try = !std::exchange(call.has_left_words_, true);
-  std::erase_if(call.tokens_at_risk_, [&](const auto& token) {
-    const auto [peer, messages] = token;
-    if (is_first_try && words.leave(peer, Words::kPassed, call.sequence_ + 1)) {
-      have_lines_.insert(peer);
-      return true;
-    }
-    have_lines_.erase(peer);
-    return channels_.is_done_with(peer, messages) || words.of(peer, Words::kPassed) > call.sequence_;
-  });
-  return call.tokens_at_risk_.empty();
+bool EagerExchange::has_delivered_tokens(const Call& call) const {
+  assert(call.barrier_->is_passed());
+  return std::ranges::all_of(call.tokens_sent_,
+                             [this](const auto& token) { return channels_.is_done_with(token.first, token.second); });
 }
 
 void EagerExchange::remind(const Call& call) {
@@ -202,19 +197,12 @@ void EagerExchange::remind(const Call& call) {
     if (call.barrier_->awaits(peer)) awaited.insert(peer);
   }
   for (const auto& [peer, link] : call.links_) {
-    if (link.missing > 0 || (link.signature.expected > 0 && call.tokens_at_risk_.empty())) awaited.insert(peer);
+    if (link.missing > 0 || (link.signature.expected > 0 && call.tokens_sent_.empty())) awaited.insert(peer);
   }
   for (size_t left = std::min(awaited.size(), kMaxAtOnce); left > 0; --left) {
     const auto next = awaited.upper_bound(last_reminded_);
     channels_.remind(last_reminded_ = *(next != awaited.end() ? next : awaited.begin()));
   }
-}
-
-uint64_t EagerExchange::passed_elsewhere() const {
-  uint64_t most = 0;
-  for (const int peer : pattern_.sources)
-    most = std::max(most, membership_.words().of(peer, Words::kPassed).value_or(0));
-  return most;
 }
 
 }  // namespace taketurns::collective

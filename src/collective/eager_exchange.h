@@ -42,9 +42,7 @@ class EagerExchange {
     std::map<int, Link> links_;
     std::vector<int> unflushed_;  // Peers with outbound bytes.
     std::optional<ClosingBarrier> barrier_;
-    // The peers that could miss their tokens if this process ended now, each with its stream's count after the token.
-    std::vector<std::pair<int, uint64_t>> tokens_at_risk_;
-    bool has_left_words_ = false;
+    std::vector<std::pair<int, uint64_t>> tokens_sent_;  // Each has its peer, and that stream's count after it.
     size_t unverified_ = 0;
     size_t next_step_ = 0;
   };
@@ -67,20 +65,22 @@ class EagerExchange {
   /// Takes a call that holds its whole result through its closing barrier, as far as it can go now. Returns whether
   /// every rank holds its result.
   bool pass_barrier(Call& call);
-  /// For the oldest call, once it has passed. Returns whether its peers will too, even if this process ends now.
-  bool secure_tokens(Call& call);
+  /// For a call that has passed. Returns whether its peers will too, even if this process ends now.
+  bool has_delivered_tokens(const Call& call) const;
   /// As Channels::remind(), for those that may yet send to this rank in the call. Many take turns.
   void remind(const Call& call);
-  /// The most barriers that any peer has passed, by the words that it has left.
-  uint64_t passed_elsewhere() const;
 
   Channels& channels() { return channels_; }
 
  private:
   struct Header {
     uint64_t sequence;
-    uint32_t is_token = 0;
-    uint32_t awaits_commit = 0;
+    uint64_t is_token = 0;
+  };
+
+  struct TokenMessage {
+    Header header;
+    ClosingBarrier::Token token;
   };
 
   void queue(Call& call, int peer, Input bytes);
@@ -94,7 +94,6 @@ class EagerExchange {
   std::vector<int> ring_neighbours_;
   Membership& membership_;
   Channels channels_;
-  std::set<int> have_lines_;  // The peers for which the last word could be left.
   int last_reminded_ = -1;
   uint64_t opened_ = 0;
   std::map<uint64_t, Call*> calls_;

@@ -57,7 +57,6 @@ PointToPoint::PointToPoint(Membership& membership, Duration timeout_after_death,
       rendezvous_(membership.roster(), {.kind = "p2p-bulk",
                                         .window = Bytes(0),
                                         .on_change = [this](int peer) { guarded([&] { advance_rendezvous(peer); }); }}),
-      receipt_words_(membership.words(), control_),
       timer_(transport_, [this] { guarded([&] { check_deadlines(); }); }),
       reminder_timer_(transport_, [this] { remind_peers(); }) {}
 
@@ -155,12 +154,11 @@ void PointToPoint::read_control(int peer) {
   bool is_awaited = false;
   while (std::optional<Message> message = control_.receive(peer)) {
     const auto header = take_header<Header>(message->payload.bytes);
-    is_awaited |= header.kind == Kind::receipt || header.kind == Kind::copied_receipt;
+    is_awaited |= header.kind == Kind::receipt;
     peers_[peer].has_spoken = true;
     if (header.kind == Kind::request_to_send) {
       peers_[peer].arriving.push_back({peer, header, std::move(message->payload)});
     } else if (header.kind != Kind::clear_to_send) {
-      if (header.kind == Kind::copied_receipt) receipt_words_.expect_from(peer);
       on_receipt(peer, header.number);
     } else if (const auto send = sends_.find({peer, header.number}); send != sends_.end()) {
       on_clear_to_send(header.number, send->second);
@@ -251,11 +249,8 @@ void PointToPoint::match(Receives::iterator entry, const Request& request) {
 void PointToPoint::send_receipt(Receives::iterator receive) {
   const int peer = receive->second.peer;
   const uint64_t number = receive->second.number.value();
-  const bool is_copied = receipt_words_.copy(peer, number);
-  control_.send(peer,
-                encode_message(Header{.kind = is_copied ? Kind::copied_receipt : Kind::receipt, .number = number}));
-  const bool is_safe = is_copied && receipt_words_.are_expected_by(peer);
-  peers_[peer].receipts.push_back({is_safe ? 0 : control_.messages_sent(peer), take_receive(receive)});
+  control_.send(peer, encode_message(Header{.kind = Kind::receipt, .number = number}));
+  peers_[peer].receipts.push_back({control_.messages_sent(peer), take_receive(receive)});
   finish_receives(peer);
 }
 
@@ -291,7 +286,8 @@ void PointToPoint::on_departure(int rank) {
       take_receive(receive).finish(absence(rank, "receive from").value(), -1);
     peers_.erase(rank);
     for (const Ticket request : announced_.all_of(rank)) take_unmatched(request);
-    if (!end_sends_to(rank)) departing_.insert(rank);
+    for (auto send = sends_.lower_bound({rank, 0}); send != sends_.end() && send->second.peer == rank;)
+      finish_send(send++, absence(rank, "send to").value());
     for (const int source : {rank, Group::kAnySource}) end_receives_from(source);
   });
   if (!first_death_ && membership_.has_deaths()) timer_.fire_by(*(first_death_ = transport_.awake()));
@@ -301,25 +297,6 @@ void PointToPoint::end_receives_from(int source) {
   const std::optional<Error> error = absence(source, "receive from");
   if (!error) return;
   for (const Ticket ticket : posted_.all_of(source)) take_receive(receives_.find(ticket)).finish(error, -1);
-}
-
-// A peer's last words may come long before its end is known.
-void PointToPoint::read_words() {
-  for (auto send = sends_.begin(); send != sends_.end();) {
-    const int peer = send->second.peer;
-    for (const uint64_t number : receipt_words_.read(peer)) on_receipt(peer, number);
-    send = sends_.lower_bound({peer + 1, 0});
-  }
-  std::erase_if(departing_, std::bind_front(&PointToPoint::end_sends_to, this));
-}
-
-bool PointToPoint::end_sends_to(int rank) {
-  const bool awaits_words = receipt_words_.may_come(rank);
-  for (const uint64_t number : receipt_words_.read(rank)) on_receipt(rank, number);
-  if (awaits_words) return false;
-  for (auto send = sends_.lower_bound({rank, 0}); send != sends_.end() && send->second.peer == rank;)
-    finish_send(send++, absence(rank, "send to").value());
-  return true;
 }
 
 void PointToPoint::release_received_sends() {

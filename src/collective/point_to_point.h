@@ -5,7 +5,6 @@
 #include <map>
 
 #include "collective/completion.h"
-#include "collective/receipt_words.h"
 #include "collective/tag_index.h"
 #include "collective/wait_reporter.h"
 #include "membership/membership.h"
@@ -29,10 +28,6 @@ class PointToPoint {
   void on_joined();
   /// The rank has left or died.
   void on_departure(int rank);
-  /// Call it when the witness has news.
-  void read_words();
-  /// This rank is about to say goodbye.
-  void end_words() { receipt_words_.end(); }
   /// For a group that is about to fail: sends whose receipts have come wait for no further acknowledgement.
   void release_received_sends();
   /// Ends every operation with the error.
@@ -46,9 +41,7 @@ class PointToPoint {
   enum class Kind : int32_t {
     request_to_send,
     clear_to_send,
-    receipt,         // The receive ends once this is acknowledged.
-    copied_receipt,  // The same, and later receipts may come only as words.
-    safe_receipt,    // The receive has ended, and a word says so too.
+    receipt,  // The receive ends once this is acknowledged.
   };
 
   enum class Protocol : int64_t {
@@ -97,8 +90,8 @@ class PointToPoint {
     Payload data;
   };
 
-  /// A receive that holds its message. It ends once the sender is sure to get the receipt, since this process may then
-  /// exit.
+  /// A receive that holds its message. It ends once the sender has acknowledged the receipt, since this process may
+  /// then exit.
   struct Receipt {
     uint64_t messages_sent;
     Completion completion;
@@ -144,8 +137,6 @@ class PointToPoint {
   /// Why no message can ever be exchanged with this rank, or with any, if that is so.
   std::optional<Error> absence(int peer, std::string_view verb) const;
   void end_receives_from(int source);
-  /// For a rank that has gone. Returns false if its words may yet tell of more receipts.
-  bool end_sends_to(int rank);
   void check_wait_after_death(const Pending& receive, bool is_waited_for);
 
   Duration timeout_after_death_;
@@ -157,7 +148,6 @@ class PointToPoint {
   Channels control_;
   Channels eager_;
   Channels rendezvous_;
-  ReceiptWords receipt_words_;
   DeadlineTimer timer_;
   DeadlineTimer reminder_timer_;
   bool has_joined_ = false;
@@ -165,7 +155,6 @@ class PointToPoint {
   std::optional<Time> first_death_;
   uint64_t sends_made_ = 0;
   Sends sends_;
-  std::set<int> departing_;  // Ranks that have gone, and whose sends have yet to be ended.
   Ticket next_ticket_ = 0;
   Receives receives_;
   std::set<std::pair<uint64_t, Ticket>> tickets_by_id_;

@@ -32,24 +32,33 @@ void Regrouping::review() {
   if (!on_end_ || changing_ != nullptr) return;
   if (const std::optional<Succession::Outcome> outcome = std::exchange(outcome_, std::nullopt)) {
     if (const auto* error = std::get_if<Error>(&*outcome)) return end(*error);
+    const auto& next = std::get<Succession::Next>(*outcome);
+    if (!generations_.empty() && next.follows_a_join) {
+      generations_.back().keep_outcome(next);
+      return hand_over();
+    }
     try {
-      open(std::get<Succession::Next>(*outcome));
+      open(next);
     } catch (const Error& error) {
       return end(error);
     }
   }
   Communicator& latest = generations_.back();
   if (latest.membership().has_joined()) {
-    const GroupOptions& options = joined_.options;
-    environment_.transport.record_event(
-        LogLevel::info, EventKind::peer,
-        fmt::format("this is rank {} of {} in generation {} of the group \"{}\"", options.rank, options.members.size(),
-                    options.generation.value(), options.name));
-    for (const auto& call : std::exchange(reports_, {})) call();
-    end(std::exchange(joined_, {}));
+    hand_over();
   } else if (const std::optional<Error>& failure = latest.membership().failure()) {
     environment_.transport.awake() < last_try_ ? change(&latest, {}) : end(*failure);
   }
+}
+
+void Regrouping::hand_over() {
+  const GroupOptions& options = joined_.options;
+  environment_.transport.record_event(
+      LogLevel::info, EventKind::peer,
+      fmt::format("this is rank {} of {} in generation {} of the group \"{}\"", options.rank, options.members.size(),
+                  options.generation.value(), options.name));
+  for (const auto& call : std::exchange(reports_, {})) call();
+  end(std::exchange(joined_, {}));
 }
 
 void Regrouping::open(const Succession::Next& next) {

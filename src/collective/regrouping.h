@@ -6,7 +6,8 @@
 namespace taketurns::collective {
 
 /// Takes a member or a newcomer into a group's next generation, and owns its Communicator. If that generation loses a
-/// rank before this one has joined it, it is changed again.
+/// rank before this one has joined it, it is changed again. All members' programs see the same generations, so one
+/// that another member has joined is handed over although it has failed.
 ///
 /// It must not be destroyed before close() has reported, unless the last generation's Communicator goes with it.
 class Regrouping {
@@ -36,6 +37,7 @@ class Regrouping {
  private:
   void on_outcome(const Succession::Outcome& outcome);
   void review();
+  void hand_over();
   void open(const Succession::Next& next);
   /// Makes the call at once if the latest generation has been reported, and otherwise when it is.
   void report(std::function<void()> call);

@@ -103,7 +103,8 @@ void Scheduler::advance() {
       if (!admit()) break;
       collective = std::prev(active_.end());
     }
-    if (advance(*collective, earlier) && collective == active_.begin() && eager_.secure_tokens(collective->eager)) {
+    if (advance(*collective, earlier) && collective == active_.begin() &&
+        eager_.has_delivered_tokens(collective->eager)) {
       succeed_oldest();
       collective = active_.begin();
       continue;
@@ -155,9 +156,8 @@ bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
     if (collective.bulk_left[index] && !earlier.bulk_left[index]) advance_bulk(collective, index);
   }
   if (collective.state == State::eager_done && may_close(collective)) collective.state = State::closing;
-  const bool is_abandoned = earliest_departure_ && earliest_departure_->collectives <= collective.sequence;
   return collective.state == State::closing && eager_.pass_barrier(collective.eager) && collective.bulk_left.none() &&
-         !is_abandoned;
+         !is_abandoned(collective);
 }
 
 bool Scheduler::holds_result(const Collective& collective) const {
@@ -258,21 +258,23 @@ void Scheduler::on_finished_elsewhere(uint64_t collectives) {
   finished_elsewhere_ = std::max(finished_elsewhere_, collectives);
 }
 
-// The words are read last, since more may come until a line is seen to have closed.
-void Scheduler::read_words() {
-  std::erase_if(dying_, [this](int rank) {
-    if (membership_.words().may_come(rank)) return false;
-    dead_.push_back(rank);
-    return true;
-  });
-  if (!active_.empty()) on_finished_elsewhere(eager_.passed_elsewhere());
-  resume();
-}
-
 void Scheduler::on_loss(int rank, uint64_t collectives) {
   if (!earliest_departure_ || collectives < earliest_departure_->collectives) earliest_departure_ = {rank, collectives};
   for_each_channels([&](Channels& channels) { channels.close(rank); });
-  read_words();
+  resume();
+}
+
+uint64_t Scheduler::passed() const {
+  uint64_t count = std::max(succeeded_, finished_elsewhere_);
+  for (const Collective& collective : active_) {
+    const bool has_passed = collective.state == Collective::State::closing && collective.eager.barrier().is_passed();
+    if (collective.sequence == count && has_passed && count > 0 && !is_abandoned(collective)) ++count;
+  }
+  return count;
+}
+
+bool Scheduler::is_abandoned(const Collective& collective) const {
+  return earliest_departure_ && earliest_departure_->collectives <= collective.sequence;
 }
 
 uint64_t Scheduler::closing() const {
@@ -295,7 +297,9 @@ void Scheduler::release_stalled_peers() {
   resume();
 }
 
+// A collective that lacks only acknowledgements succeeds.
 void Scheduler::stop(const Error& error) {
+  finished_elsewhere_ = passed();
   failure_ = error;
   eager_.channels().close_all();
   for (const SizeClass& size_class : size_classes_) size_class.runner->stop();

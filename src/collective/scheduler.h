@@ -33,6 +33,8 @@ class Scheduler {
   void submit(Plan plan, Completion completion);
   uint64_t submitted() const { return submitted_; }
   uint64_t succeeded() const { return succeeded_; }
+  /// How many collectives from the first on are known to have their results on every rank.
+  uint64_t passed() const;
   /// How many collectives from the first on have entered their closing barriers.
   uint64_t closing() const;
   /// The ids of those among them that have not succeeded.
@@ -42,15 +44,12 @@ class Scheduler {
   /// Call it when the membership may allow the join.
   void resume();
 
-  /// Call it when the witness has news.
-  void read_words();
-
   /// Some rank has succeeded in so many collectives. Follow this with resume().
   void on_finished_elsewhere(uint64_t collectives);
   /// The rank has left after doing its part in so many collectives.
   void on_departure(int rank, uint64_t collectives);
   /// Follow this with on_loss().
-  void on_death(int rank) { dying_.push_back(rank); }
+  void on_death(int rank) { dead_.push_back(rank); }
   /// The rank has gone after at most so many collectives. Its last acknowledgements are not waited for.
   void on_loss(int rank, uint64_t collectives);
   /// For a group that is about to fail: the acknowledgements of silent peers are no longer waited for.
@@ -110,6 +109,7 @@ class Scheduler {
   void advance_bulk(Collective& collective, size_t size_class);
   void succeed_oldest();
   bool holds_result(const Collective& collective) const;
+  bool is_abandoned(const Collective& collective) const;
   bool may_close(const Collective& collective) const;
   void check_oldest();
   void check_deadline(const Collective& oldest);
@@ -134,7 +134,6 @@ class Scheduler {
   Time next_reminder_;
   std::optional<Departure> earliest_departure_;
   uint64_t finished_elsewhere_ = 0;  // Every rank holds the results of so many collectives.
-  std::vector<int> dying_;           // Dead ranks whose last words may still come.
   std::vector<int> dead_;
   std::optional<Error> failure_;
 };

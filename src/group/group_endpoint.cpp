@@ -102,9 +102,11 @@ GroupEndpoint::State::~State() {
 
 std::unique_ptr<collective::Environment> GroupEndpoint::State::make_environment() {
   return reactor_.use(Access::read, [&](Access& access) {
-    monitor_.emplace(access.transport(), random_peer_id(), [this](const Address& peer, Time since) {
+    const auto is_vacant = [this](const Address& peer, Time since) {
       return was_refused(peer, since) && is_free_port_of_this_host(peer);
-    });
+    };
+    monitor_.emplace(access.transport(), random_peer_id(),
+                     PortChecks{std::bind_front(&State::was_refused, this), is_vacant});
     // NOLINTNEXTLINE(modernize-make-unique): Clang 14 cannot make an aggregate that way.
     return std::unique_ptr<collective::Environment>(
         new collective::Environment{access.transport(), *monitor_, std::bind_front(&State::was_refused, this),
@@ -254,7 +256,6 @@ Operation GroupEndpoint::State::start(OperationState operation, std::function<vo
 
 void GroupEndpoint::State::finish(const OperationState& operation, const std::optional<Error>& error, int source) {
   environment_.post([this, operation, error, source] {
-    if (Witness* const witness = monitor_->witness()) witness->protect_words();
     if (unfinished_.erase(operation) > 0) operation->end(deliveries(), error, source);
   });
 }

@@ -76,7 +76,7 @@ void Agreement::lead() {
 
 std::optional<Decision> Agreement::make_proposal() const {
   if (awaits_newcomers_ && known_.applicants.size() < known_.wanted) return std::nullopt;
-  Decision proposal{present(), known_.applicants, known_.progress.in_effect()};
+  Decision proposal{present(), known_.applicants, known_.progress.held, known_.progress.passed > 0};
   proposal.newcomers.resize(std::min<size_t>(proposal.newcomers.size(), known_.wanted));
   if (!blamed_ || !present()[*blamed_]) return proposal;
   if (!untried_[*blamed_] && untried_.any()) {
@@ -90,7 +90,7 @@ std::optional<Decision> Agreement::make_proposal() const {
 // The ballot is the highest that this rank has heard of, so no vote breaks a promise.
 void Agreement::vote() {
   if (!known_.voters[rank_]) return;
-  bypassed_ |= all_ & ~(known_.voters | known_.left | known_.dead);
+  bypassed_ |= all_ & ~(known_.voters | known_.left);
   known_.votes.set(rank_);
   known_.cleared |= cleared_;
   has_accepted_ |= known_.is_accepting();

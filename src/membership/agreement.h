@@ -33,8 +33,9 @@ class Agreement {
   void request(const Request& request);
   void hear(const Knowledge& other) { known_.merge(other); }
   void exclude(const RankSet& ranks) { known_.excluded |= ranks; }
+  /// This may be wrong.
   void on_dead(int rank) { known_.dead.set(rank); }
-  /// This rank has itself seen the other end, and was not in its bypassed().
+  /// This rank has itself had proof of the other's end, and was not in its bypassed().
   void on_cleared(int rank) { cleared_.set(rank); }
   /// The rank has closed the group, and was not bound.
   void on_left(int rank) { known_.left.set(rank); }

@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kQuote = " says: ";
 constexpr std::string_view kFailed = "group error ";
 constexpr std::string_view kLeft = "left the group at collective ";
+constexpr std::string_view kMismatch = "the ranks differ in collective ";
 constexpr std::string_view kSeparator = ": ";
 constexpr std::string_view kEllipsis = "...";
 
@@ -57,6 +58,15 @@ std::optional<Farewell> find_farewell(const Error& stream_error) {
     if (std::optional<Farewell> farewell = parse_farewell(text)) return farewell;
   }
   return std::nullopt;
+}
+
+Error mismatch_in(uint64_t collective, std::string_view cause) {
+  return {ErrorCode::incompatible, fmt::format("{}{}{}{}", kMismatch, collective, kSeparator, cause)};
+}
+
+std::optional<uint64_t> mismatched_collective(const Error& failure) {
+  std::string_view text = failure.what();
+  return take_number(text, kMismatch);
 }
 
 }  // namespace taketurns::collective

@@ -22,4 +22,9 @@ std::optional<Farewell> parse_farewell(std::string_view reason);
 /// Finds the peer's farewell in the error of a stream that the peer has aborted.
 std::optional<Farewell> find_farewell(const Error& stream_error);
 
+/// The failure of a group whose ranks have made different calls. Its text carries their number to the other ranks.
+Error mismatch_in(uint64_t collective, std::string_view cause);
+/// That number, if the failure is of that kind.
+std::optional<uint64_t> mismatched_collective(const Error& failure);
+
 }  // namespace taketurns::collective

@@ -28,7 +28,8 @@ void code_set(Decoder& codec, RankSet& set, uint32_t size) {
 }
 
 void code(auto& codec, auto& self) {
-  codec(self.size, self.progress, self.wanted, self.ballot, self.proposed, self.proposal.collectives, self.is_decided);
+  codec(self.size, self.progress, self.wanted, self.ballot, self.proposed, self.proposal.collectives,
+        self.proposal.has_joined, self.is_decided);
   codec.require(self.size <= kMaxRanksToChange && self.wanted <= kMaxNewcomers && self.proposed <= self.ballot &&
                 std::max(self.ballot.leader, self.proposed.leader) < self.size &&
                 (!self.is_decided || self.is_accepting()));
@@ -53,7 +54,6 @@ std::vector<int> ranks_in(const RankSet& set) {
 void Progress::merge(const Progress& other) {
   held = std::min(held, other.held);
   passed = std::max(passed, other.passed);
-  calls_differ |= other.calls_differ;
 }
 
 void Knowledge::add_applicant(const Newcomer& applicant) {

@@ -32,14 +32,11 @@ struct Newcomer {
 struct Progress {
   uint64_t held = kMaxCount;  // Each holds the results of so many collectives, and one will hold no more.
   uint64_t passed = 0;        // One has succeeded in so many.
-  bool calls_differ = false;
 
   void merge(const Progress& other);
-  /// No rank can have succeeded in more. If calls differ, only a closing barrier shows that a result is right.
-  uint64_t in_effect() const { return calls_differ ? passed : held; }
   bool operator==(const Progress&) const = default;
 
-  static void fields(auto& self, auto& codec) { codec(self.held, self.passed, self.calls_differ); }
+  static void fields(auto& self, auto& codec) { codec(self.held, self.passed); }
 };
 
 struct Ballot {
@@ -55,7 +52,8 @@ struct Ballot {
 struct Decision {
   RankSet survivors;
   std::vector<Newcomer> newcomers;
-  uint64_t collectives = 0;  // As Progress::in_effect().
+  uint64_t collectives = 0;  // As Progress::held, so no rank can have succeeded in more.
+  bool has_joined = false;   // Some rank has joined the generation that ends, so its program may have seen it.
 
   bool operator==(const Decision&) const = default;
 };
@@ -67,7 +65,7 @@ struct Knowledge {
   RankSet ready;     // These have asked for the change.
   RankSet excluded;  // Some rank wants these left out.
   RankSet left;      // These have said that they vote no more.
-  RankSet dead;      // These processes are proved to have ended.
+  RankSet dead;      // These processes seem to have ended. That may be wrong, so it frees no vote.
   Progress progress;
   uint32_t wanted = kMaxNewcomers;   // The fewest newcomers that a ready rank asks for.
   std::vector<Newcomer> applicants;  // In the order of their ids.

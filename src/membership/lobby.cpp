@@ -1,5 +1,7 @@
 #include "membership/lobby.h"
 
+#include <fmt/format.h>
+
 #include "membership/farewell.h"
 
 namespace taketurns::collective {
@@ -8,6 +10,15 @@ namespace {
 constexpr size_t kMaxFarewells = 1024;
 
 }  // namespace
+
+Error restart_without_generation(int rank) {
+  return {
+      ErrorCode::peer_restarted,
+      fmt::format("rank {} has restarted since an earlier group of this name, so it may be in another round. State a "
+                  "generation on every rank",
+                  rank),
+      {rank}};
+}
 
 void Lobby::Series::on_seen(int rank, PeerId process) {
   Partner& partner = partners_.try_emplace(rank, Partner{process}).first->second;
@@ -90,9 +101,11 @@ std::optional<std::string> Lobby::refusal_of(const Greeting& greeting) {
     return to_reason(uint64_t{0});
   }
   const auto entry = series_.find({std::string(greeting.name), greeting.list, greeting.to});
-  if (entry == series_.end() || greeting.sender_is_new || greeting.partner_is_new) return std::nullopt;
+  if (entry == series_.end()) return std::nullopt;
   Series& series = entry->second;
   const auto rank = static_cast<int>(greeting.from);
+  if (series.has_begun() && series.is_new(rank)) return to_reason(restart_without_generation(rank));
+  if (greeting.sender_is_new || greeting.partner_is_new) return std::nullopt;
   if (series.partner(rank) == 0) series.on_seen(rank, greeting.seat.card.id);
   return series.partner(rank) == greeting.seat.card.id ? series.refusal(rank, earlier_in(greeting)) : std::nullopt;
 }

@@ -35,12 +35,16 @@ class Lobby {
     /// The rank's group has been accepted for this endpoint's open one.
     void on_accepted(int rank);
     void on_joined();
+    /// A group is closing that has met another rank, or has learned that some earlier one did.
+    void on_begun() { has_begun_ = true; }
 
     PeerId partner(int rank) const { return partner_at(rank).id; }
     uint64_t earlier(int rank) const { return closed_ - partner_at(rank).groups_before; }
     bool is_new() const { return is_new_; }
     bool is_new(int rank) const { return partner_at(rank).is_new; }
     bool counts(int rank) const { return !is_new_ && !is_new(rank); }
+    /// Whether a round is over. A process that replaces another then cannot know which round the others have reached.
+    bool has_begun() const { return has_begun_; }
     /// Why that rank's group with so many earlier ones comes too late, if it does.
     std::optional<std::string> refusal(int rank, uint64_t its_earlier) const;
     const std::string& last_farewell() const { return last_farewell_; }
@@ -57,6 +61,7 @@ class Lobby {
     Partner partner_at(int rank) const { return partners_.contains(rank) ? partners_.at(rank) : Partner(); }
 
     bool is_new_ = false;
+    bool has_begun_ = false;
     uint64_t closed_ = 0;
     std::string last_farewell_;
     std::map<int, Partner> partners_;
@@ -94,5 +99,8 @@ class Lobby {
   std::map<std::tuple<std::string, uint64_t, int>, Series> series_;
   std::map<std::string, uint64_t, std::less<>> latest_generations_;
 };
+
+/// The failure of both sides, if a rank has restarted in a Series that has begun.
+Error restart_without_generation(int rank);
 
 }  // namespace taketurns::collective

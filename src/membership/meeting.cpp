@@ -66,6 +66,7 @@ Meeting::~Meeting() {
 
 void Meeting::close() {
   is_closed_ = true;
+  if (has_met_any()) series_.on_begun();
   environment_.lobby.leave(own_.serial, roster_.farewell);
 }
 
@@ -86,10 +87,12 @@ std::vector<int> Meeting::unmet() const {
   return ranks;
 }
 
-// Ranks that retry would otherwise hand one failure round for ever, from each one's last try to another's next.
-void Meeting::on_ended() {
-  is_spent_ = std::ranges::any_of(guests_, [](const auto& entry) { return entry.second.is_met; });
+bool Meeting::has_met_any() const {
+  return std::ranges::any_of(guests_, [](const auto& entry) { return entry.second.is_met; });
 }
+
+// Ranks that retry would otherwise hand one failure round for ever, from each one's last try to another's next.
+void Meeting::on_ended() { is_spent_ = has_met_any(); }
 
 void Meeting::give_up_on(int rank) {
   if (guests_.contains(rank)) guests_.at(rank).is_awaited = false;
@@ -140,6 +143,7 @@ Blob Meeting::greeting_for(int rank) const {
                          .met = guests_.at(rank).seat.value_or(Seat()).serial,
                          .sender_is_new = series_.is_new(),
                          .partner_is_new = series_.is_new(rank),
+                         .has_begun = series_.has_begun(),
                          .farewell = series_.last_farewell()});
 }
 
@@ -169,6 +173,13 @@ Blob Meeting::admit(const Greeting& greeting, Guest& guest) {
   const auto rank = static_cast<int>(greeting.from);
   const Seat& seat = greeting.seat;
   series_.on_greeting(greeting, own_.card.id);
+  if (!series_.counts(rank) && (series_.has_begun() || greeting.has_begun)) {
+    series_.on_begun();
+    const Error error = restart_without_generation(series_.is_new(rank) ? rank : roster_.rank);
+    give_up_on(rank);
+    callbacks_.on_refused(rank, error);
+    return encode(greeting.refusal(to_reason(error)));
+  }
   const uint64_t its_earlier = environment_.lobby.earlier_in(greeting);
   const std::optional<std::string> reason = series_.refusal(rank, its_earlier);
   guest.is_behind = reason.has_value();

@@ -55,6 +55,7 @@ class Meeting {
     Time stranger_since = kNever;
   };
 
+  bool has_met_any() const;
   void greet_all();
   void check_missing(int rank);
   Blob greeting_for(int rank) const;

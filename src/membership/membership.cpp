@@ -21,15 +21,14 @@ constexpr Duration kTimeToRefuse = 500ms;
 constexpr int kMaxRanksToWitnessAll = 64;
 constexpr size_t kMaxNoticeText = 16 << 10;
 
-Notice notice_of(Kind kind, const Error& error) {
+Notice notice_of(Kind kind, const Error& error, uint64_t collectives = 0) {
   const std::span<const int> blamed = error.failed_ranks();
-  return {kind, static_cast<uint16_t>(error.code()), blamed.empty() ? 0 : blamed.front(), blamed.empty() ? 0U : 1U,
-          shortened(error.what(), kMaxNoticeText)};
+  return {kind,        static_cast<uint16_t>(error.code()),     blamed.empty() ? 0 : blamed.front(),
+          collectives, shortened(error.what(), kMaxNoticeText), !blamed.empty()};
 }
 
 Error error_in(const Notice& notice) {
-  const bool blames = notice.kind == Kind::death || notice.number == 1;
-  return {static_cast<ErrorCode>(notice.code), notice.text, std::vector(blames ? 1 : 0, notice.rank)};
+  return {static_cast<ErrorCode>(notice.code), notice.text, std::vector(notice.blames ? 1 : 0, notice.rank)};
 }
 
 }  // namespace
@@ -57,7 +56,6 @@ Membership::Membership(Environment& environment, const GroupOptions& options, co
                      .describe = roster_.describe,
                      .on_change = std::bind_front(&Membership::on_peer_change, this),
                      .on_unreachable = std::bind_front(&Membership::on_unreachable, this)}),
-      words_(roster_, environment.monitor, subscription_, callbacks_.on_words),
       meeting_(environment, roster_, options, charter,
                {.on_met = std::bind_front(&Membership::on_met, this),
                 .on_notice = std::bind_front(&Membership::on_notice, this),
@@ -142,7 +140,7 @@ void Membership::set_timeout(Duration timeout) {
 // A rank that has left still passes a failure on, since those beyond it may hear of it in no other way.
 void Membership::fail(const Error& error) {
   if (failure_) return;
-  neighbours_.flood(notice_of(Kind::failure, error), true);
+  neighbours_.flood(notice_of(Kind::failure, error, callbacks_.collectives_passed()), true);
   // The others see a silence for themselves.
   if (!has_left(roster_.rank) && error.code() != ErrorCode::peer_silent) neighbours_.spread_failure();
   fail_alone(error);
@@ -271,6 +269,7 @@ void Membership::on_notice(const Seat& seat, int sender, const Notice& notice) {
     case Kind::heir:
       return neighbours_.on_heir();
     case Kind::failure:
+      callbacks_.on_passed(notice.number);
       return fail(error_in(notice));
     case Kind::timed_out:
       return time_out(error_in(notice));
@@ -308,7 +307,6 @@ void Membership::record_departure(int rank, uint64_t collectives) {
   if (rank == roster_.rank || has_left(rank)) return;
   mark_left(rank);
   if (collectives > 0) said_goodbye_.push_back(rank);
-  words_.on_gone(rank);
   subscription_.excuse(rank);
   meeting_.give_up_on(rank);
   neighbours_.flood({Kind::departure, 0, rank, collectives}, true);
@@ -327,12 +325,11 @@ void Membership::record_death(int rank, const Error& error, uint64_t collectives
   const uint64_t lowest = std::min({limit, collectives, callbacks_.collectives_closing()});
   if (std::exchange(limit, lowest) == lowest && !is_cause) return;
   if (is_cause) mark_dead(rank, error);
-  Notice notice = notice_of(Kind::death, death_of(rank));
+  Notice notice = notice_of(Kind::death, death_of(rank), lowest);
   notice.rank = rank;
-  notice.number = lowest;
+  notice.blames = true;
   neighbours_.flood(notice, true);
   if (is_new) {
-    words_.on_gone(rank);
     subscription_.mourn(rank);
     subscription_.remove(rank);
     meeting_.give_up_on(rank);

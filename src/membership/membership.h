@@ -3,7 +3,6 @@
 
 #include "membership/channels.h"
 #include "membership/inquiry.h"
-#include "membership/words.h"
 
 namespace taketurns::collective {
 
@@ -22,19 +21,20 @@ class Membership : public Attendance {
     std::function<void(int rank, uint64_t collectives)> on_limit;
     /// How many collectives' closing barriers this rank has entered.
     std::function<uint64_t()> collectives_closing;
+    /// How many collectives are known to have their results on every rank. A failure travels with that number, and
+    /// another rank's is reported just before its failure, so that it fails none of those.
+    std::function<uint64_t()> collectives_passed;
+    std::function<void(uint64_t collectives)> on_passed;
     /// The group is about to fail. An operation that lacks only acknowledgements may still succeed.
     std::function<void()> on_grace_period;
     std::function<uint64_t()> collectives_called;
     std::function<void()> on_change;
-    /// The words of a rank that has gone are no longer waited for.
-    std::function<void()> on_words;
   };
 
   /// `charter` is null for a first generation.
   Membership(Environment& environment, const GroupOptions& options, const Charter* charter, Callbacks callbacks);
 
   const Roster& roster() const { return roster_; }
-  Words& words() { return words_; }
   bool is_about_to_fail() const { return pending_failure_.has_value(); }
   const std::optional<Error>& failure() const { return failure_; }
   /// The rank that the failure is first of all blamed on.
@@ -114,7 +114,6 @@ class Membership : public Attendance {
   Directory directory_;
   Roster roster_;
   Subscription subscription_;
-  Words words_;
   Meeting meeting_;
   Neighbours neighbours_;
   Inquiry inquiry_;

@@ -31,6 +31,7 @@ struct Greeting {
   // The process has replaced another, and no group has joined since. `earlier` then does not count.
   bool sender_is_new = false;
   bool partner_is_new = false;
+  bool has_begun = false;  // As Lobby::Series::has_begun().
   /// Why it refuses, or else how its last such group ended; see to_reason().
   std::string_view farewell;
   /// The sender is no member, and asks to become one. The serial is then its Newcomer::ticket.
@@ -43,8 +44,8 @@ struct Greeting {
 
   static void fields(auto& self, auto& codec) {
     auto& witness = self.seat.card.witness;
-    codec(self.name, self.generation, self.list, self.from, self.to, witness.id, witness.proof, witness.port,
-          self.seat.serial, self.listed, self.earlier, self.partner, self.met, self.sender_is_new, self.partner_is_new,
+    codec(self.name, self.generation, self.list, self.from, self.to, witness.id, witness.port, self.seat.serial,
+          self.listed, self.earlier, self.partner, self.met, self.sender_is_new, self.partner_is_new, self.has_begun,
           self.farewell, self.is_application);
     codec.require(self.name.size() <= kMaxGroupNameLength && self.from <= INT32_MAX && self.to <= INT32_MAX);
   }
@@ -58,8 +59,8 @@ struct Notice {
     farewell,  // It answers those two for a group that has closed. The text is as from to_reason().
     heir,      // The sender has read the recipient's departure as a member, and so passes on all that came before.
     // These are flooded.
-    failure,    // The group has failed with `code` and the text.
-    timed_out,  // A silence has lasted too long, so it soon will. In both, `rank` is to blame if `number` is 1.
+    failure,    // The group has failed with `code` and the text. Every rank holds the results of `number` collectives.
+    timed_out,  // A silence has lasted too long, so it soon will.
     departure,  // `rank` has left after `number` collectives.
     death,      // `rank` has ended after at most `number` collectives. `code` and the text say how it showed.
     inquiry,    // Some rank is close to the deadline of collective `number`, and asks for the next two.
@@ -75,6 +76,7 @@ struct Notice {
   int rank = 0;
   uint64_t number = 0;
   std::string text;
+  bool blames = false;  // The error that it tells of is the fault of `rank`.
 };
 
 struct Envelope {
@@ -86,7 +88,8 @@ struct Envelope {
   static void fields(auto& self, auto& codec) {
     auto rank = static_cast<uint32_t>(self.notice.rank);
     std::string_view text = self.notice.text;
-    codec(self.to, self.from, self.sender, self.notice.kind, self.notice.code, rank, self.notice.number, text);
+    codec(self.to, self.from, self.sender, self.notice.kind, self.notice.code, rank, self.notice.number, text,
+          self.notice.blames);
     codec.require(self.notice.kind <= Notice::Kind::welcome && rank <= INT32_MAX && self.sender <= INT32_MAX);
     if constexpr (requires { self.notice.rank = 0; }) {
       self.notice.rank = static_cast<int>(rank);

@@ -180,6 +180,7 @@ Succession::Next Succession::next() const {
   for (const int gone : ranks_in(decision.survivors & ballots_->agreement.knowledge().left))
     next.charter.absentees.push_back(new_rank(gone));
   next.options = next.charter.options_for(rank, options_);
+  next.follows_a_join = decision.has_joined;
   next.options.timeout = membership_.timeout();
   for (int index = 0; index < std::ssize(decision.newcomers); ++index) {
     const Newcomer& newcomer = decision.newcomers[index];
@@ -209,7 +210,7 @@ Error Succession::refusal() const {
                   reached.count() == 1 ? "only" : "at most", reached.count(), roster_.size(),
                   membership_.names(ranks_in(rivals), kMaxRunsOfRivals));
   if (doubts_the_dead)
-    text += " while it was frozen or cut off. No TCP connection shows that the dead did not vote first";
+    text += " while it was frozen or cut off. No signed TCP connection shows that the dead did not vote first";
   return {ErrorCode::no_quorum, text, ranks_in(missing)};
 }
 

@@ -15,7 +15,8 @@ class Succession {
   struct Next {
     Charter charter;
     GroupOptions options;
-    std::vector<std::pair<int, Newcomer>> to_welcome;  // By their new ranks.
+    std::vector<std::pair<int, Newcomer>> to_welcome;  // Each has its new rank.
+    bool follows_a_join = false;                       // As Decision::has_joined.
   };
   using Outcome = std::variant<Next, Error>;
 

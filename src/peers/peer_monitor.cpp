@@ -20,10 +20,10 @@ constexpr Duration kTimeToValidate = std::chrono::milliseconds(250);
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(Core& core, PeerId id, IsVacant is_vacant)
+PeerMonitor::PeerMonitor(Core& core, PeerId id, PortChecks ports)
     : core_(core),
       id_(id),
-      is_vacant_(std::move(is_vacant)),
+      ports_(std::move(ports)),
       links_(core, id,
              {.route_to = std::bind_front(&PeerMonitor::route_to, this),
               .on_message = std::bind_front(&PeerMonitor::on_message, this),
@@ -75,27 +75,32 @@ Witness::Sight PeerMonitor::sight_of(const PeerCard& peer) const {
 void PeerMonitor::on_witness_change() {
   for (auto& [id, peer] : peers_) {
     if (peer.probed_since != kNever) update_probing(peer);
-    if (sight_of(peer.card) == Witness::Sight::ended) review_soon(id);
+    if (sight_of(peer.card) >= Witness::Sight::closed) review_soon(id);
   }
 }
 
-std::optional<Address> PeerMonitor::witness_address(const Peer& peer) const {
+std::optional<Witness::Target> PeerMonitor::target_of(const Peer& peer) const {
+  const std::optional<PeerRoute> route = route_to(peer.card.id);
+  if (!route) return std::nullopt;
+  return Witness::Target{peer.card.witness, route->address, route->key};
+}
+
+std::optional<Witness::Target> PeerMonitor::wanted_target(const Peer& peer) const {
   const bool is_wanted = std::ranges::any_of(peer.interests, [](const Interest& interest) {
     return interest.owner->trusts_closed_ports_ && (interest.watch >= Watch::neighbour || interest.wants_witness);
   });
   if (!witness_ || !is_wanted || peer.card.witness.id == 0 || peer.news.kind >= Kind::ended) return std::nullopt;
-  const std::optional<PeerRoute> route = route_to(peer.card.id);
-  return route ? std::optional(route->address) : std::nullopt;
+  return target_of(peer);
 }
 
 void PeerMonitor::dial_witness(const Peer& peer) {
-  const std::optional<Address> address = witness_address(peer);
-  if (!address) return;
+  const std::optional<Witness::Target> target = wanted_target(peer);
+  if (!target) return;
   const bool is_vital = std::ranges::any_of(peer.interests, [](const Interest& interest) {
     return interest.owner->trusts_closed_ports_ && interest.watch >= Watch::neighbour;
   });
-  is_vital ? witness_->watch(peer.card.witness, *address) : witness_->watch_if_room(peer.card.witness, *address);
-  if (core_.has_several_nics(*address) && !std::exchange(peers_.at(peer.card.id).has_rails, true)) {
+  is_vital ? witness_->watch(*target) : witness_->watch_if_room(*target);
+  if (core_.has_several_nics(target->host) && !std::exchange(peers_.at(peer.card.id).has_rails, true)) {
     dial_rails(peer);
     rails_timer_.fire_by(core_.awake() + kTimeToValidate);
   }
@@ -103,9 +108,8 @@ void PeerMonitor::dial_witness(const Peer& peer) {
 
 // The end of a process must show although a NIC has died before it.
 void PeerMonitor::dial_rails(const Peer& peer) {
-  const std::optional<Address> address = witness_address(peer);
-  if (address && core_.has_several_nics(*address))
-    witness_->watch_rails(peer.card.witness, core_.rails_toward(*address));
+  const std::optional<Witness::Target> target = wanted_target(peer);
+  if (target && core_.has_several_nics(target->host)) witness_->watch_rails(*target, core_.rails_toward(target->host));
 }
 
 void PeerMonitor::redial_witnesses() {
@@ -113,11 +117,6 @@ void PeerMonitor::redial_witnesses() {
     if (sight_of(peer.card) == Witness::Sight::none) dial_witness(peer);
     dial_rails(peer);
   }
-}
-
-// A line takes one NIC, and would swallow words if that died while the job went on.
-void PeerMonitor::open_line(const Witness::Card& peer, const Address& host, const std::optional<Key>& key) {
-  if (witness_ && !core_.has_several_nics(host)) witness_->open_line(peer, host, key);
 }
 
 void PeerMonitor::make_room() {
@@ -132,7 +131,7 @@ void PeerMonitor::make_room() {
 }
 
 bool PeerMonitor::is_vacant(const Address& address, Duration silence) const {
-  return is_vacant_ && is_vacant_(address, core_.now() - silence);
+  return ports_.is_vacant(address, core_.now() - silence);
 }
 
 uint64_t PeerMonitor::send(PeerId peer, ByteSpan message) {

@@ -7,6 +7,16 @@
 
 namespace taketurns {
 
+/// What an endpoint knows of a peer's UDP port since the given time.
+struct PortChecks {
+  using Check = std::function<bool(const Address&, Time since)>;
+
+  /// ICMP has said that it is closed. A firewall may say so too.
+  Check was_refused = [](const Address&, Time) { return false; };
+  /// It is also on this host, and free. No firewall can make that so, and it needs no witness.
+  Check is_vacant = [](const Address&, Time) { return false; };
+};
+
 /// An endpoint's one failure detector. It probes the peers that its Subscriptions watch, judges them by those probes
 /// and by the witness, and tells the monitors of the whole job what it finds. Each loss is logged once.
 ///
@@ -26,11 +36,7 @@ class PeerMonitor {
         [](PeerId, const Address&, bool, ByteSpan) { return Blob(); };
   };
 
-  /// Returns whether an address is this host's own, has refused a packet since the given time, and has a free port. No
-  /// firewall can make that so, and it needs no witness.
-  using IsVacant = std::function<bool(const Address&, Time since)>;
-
-  PeerMonitor(Core& core, PeerId id, IsVacant is_vacant = nullptr);
+  PeerMonitor(Core& core, PeerId id, PortChecks ports = {});
 
   PeerCard card() const { return {id_, witness_ ? witness_->card() : Witness::Card()}; }
   Time now() const { return core_.now(); }
@@ -40,8 +46,6 @@ class PeerMonitor {
   /// Without these calls, only the witnesses of peers that miss a probe are looked at.
   void on_witness_change();
   Witness::Sight sight_of(const PeerCard& peer) const;
-  /// As Witness::open_line(), if there is a witness and each end has one NIC.
-  void open_line(const Witness::Card& peer, const Address& host, const std::optional<Key>& key);
   /// As Core::introduce().
   void introduce(std::string_view peer) { core_.introduce(peer); }
   /// See Witness::make_room().
@@ -107,8 +111,9 @@ class PeerMonitor {
   bool review(Peer& peer, std::vector<Report>& reports);
   Duration probe_interval(const Peer& peer, const Interest& interest) const;
   void update_probing(Peer& peer);
-  /// Returns the peer's address if a witness is wanted.
-  std::optional<Address> witness_address(const Peer& peer) const;
+  std::optional<Witness::Target> target_of(const Peer& peer) const;
+  /// The same, if a witness is wanted.
+  std::optional<Witness::Target> wanted_target(const Peer& peer) const;
   void dial_witness(const Peer& peer);
   void dial_rails(const Peer& peer);
   void redial_witnesses();
@@ -130,7 +135,7 @@ class PeerMonitor {
 
   Core& core_;
   const PeerId id_;
-  IsVacant is_vacant_;
+  PortChecks ports_;
   Handlers handlers_;
   std::unique_ptr<Witness> witness_;
   PeerLinks links_;

@@ -121,19 +121,24 @@ void PeerMonitor::update_probing(Peer& peer) {
   }
 }
 
-// A box on the path can close the witness's connection too, so a peer that still shows life has not ended.
+// A box on the path can close a plain connection too, so a peer that still shows life has not ended. If the box may
+// also have refused the next dial, the peer's UDP port must be closed as well, which that of a paused one is not.
 bool PeerMonitor::has_ended(Peer& peer) {
   const Time now = core_.awake();
-  peer.witness_ended = sight_of(peer.card) == Sight::ended ? std::min(peer.witness_ended, now) : kNever;
+  const Sight sight = sight_of(peer.card);
+  peer.witness_ended = sight >= Sight::closed ? std::min(peer.witness_ended, now) : kNever;
   if (peer.witness_ended == kNever) return false;
+  const std::optional<Witness::Target> target = target_of(peer);
   const Time last_sign = last_sign_of_life(peer);
   if (last_sign >= peer.witness_ended + kTimeToAcquit) {
     peer.witness_ended = kNever;
-    if (const std::optional<PeerRoute> route = route_to(peer.card.id))
-      witness_->acquit(peer.card.witness, route->address);
+    if (target) witness_->acquit(*target);
     return false;
   }
-  return misses_probes(peer) &&
+  if (sight == Sight::closed && target) witness_->recheck(*target);
+  const bool is_confirmed = sight == Sight::ended || (sight == Sight::refused && target &&
+                                                      ports_.was_refused(target->host, core_.now() - kSilentAfter));
+  return is_confirmed && misses_probes(peer) &&
          now >= std::max(last_sign, std::min(peer.witness_ended, asked_since(peer))) + kSilentAfter;
 }
 

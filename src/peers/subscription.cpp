@@ -96,7 +96,7 @@ void Subscription::witness(int member, bool dials_now) {
   change(member, [&](PeerMonitor::Peer& peer, PeerMonitor::Interest& interest) {
     if (std::exchange(interest.wants_witness, true)) return;
     if (dials_now) monitor_.dial_witness(peer);
-    if (monitor_.sight_of(peer.card) == Witness::Sight::ended) monitor_.review_soon(peer.card.id);
+    if (monitor_.sight_of(peer.card) >= Witness::Sight::closed) monitor_.review_soon(peer.card.id);
   });
 }
 
@@ -104,16 +104,6 @@ bool Subscription::is_connecting() const {
   return trusts_closed_ports_ && std::ranges::any_of(cards_, [this](const PeerCard& card) {
            return monitor_.peers_.contains(card.id) && monitor_.sight_of(card) == Witness::Sight::connecting;
          });
-}
-
-bool Subscription::leave_word(int member, const Word& word) {
-  Witness* const witness = monitor_.witness();
-  const Witness::Card& card = cards_[member].witness;
-  if (!trusts_closed_ports_ || witness == nullptr || card.id == 0) return false;
-  if (witness->leave_word(card, word)) return true;
-  if (const std::optional<PeerRoute> route = callbacks_.route_to(member))
-    monitor_.open_line(card, route->address, route->key);
-  return false;
 }
 
 void Subscription::report_replaced(int member) {

@@ -12,9 +12,7 @@ struct PeerCard {
   PeerId id = 0;
   Witness::Card witness;
 
-  static void fields(auto& self, auto& codec) {
-    codec(self.id, self.witness.id, self.witness.proof, self.witness.port);
-  }
+  static void fields(auto& self, auto& codec) { codec(self.id, self.witness.id, self.witness.port); }
 };
 
 enum class PeerState : uint8_t {
@@ -80,8 +78,6 @@ class Subscription {
   void witness(int member, bool dials_now);
   /// Whether a witness is still being connected.
   bool is_connecting() const;
-  /// As Witness::leave_word(). If there is no line to the member, one is dialled for later words.
-  bool leave_word(int member, const Word& word);
   /// The subscriber has found that another process has taken the member's place.
   void report_replaced(int member);
   /// The subscriber has heard of the member's death by its own means, and has it logged unless it has been.

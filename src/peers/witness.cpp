@@ -1,55 +1,47 @@
 #include "peers/witness.h"
 
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cstring>
 #include <list>
 #include <map>
 #include <mutex>
-#include <optional>
 
 #include "base/despite_exceptions.h"
 #include "crypto/system_crypto.h"
 #include "os/background_thread.h"
-#include "os/descriptor.h"
-#include "sockets/refused_sends.h"
-#include "sockets/route.h"
+#include "peers/witness_handshake.h"
+#include "peers/witness_sockets.h"
 #include "sockets/socket_address.h"
 
 namespace taketurns {
 namespace {
 
 using namespace std::chrono_literals;
+using Greeting = WitnessHandshake::Greeting;
+using Need = WitnessHandshake::Need;
 
-/// A dial that takes longer goes on, but TCP is then probably being dropped, so nobody should wait for it.
+/// A signed dial that takes longer goes on, but a plain one is made beside it.
+constexpr Duration kSigningTime = 100ms;
+/// A plain dial that takes longer goes on, but TCP is then probably being dropped, so nobody should wait for it.
 constexpr Duration kConnectingTime = 250ms;
+/// The greetings need the threads of both processes, which may be busy.
+constexpr Duration kGreetingTime = 1s;
 constexpr Duration kRedialTime = 1s;
 /// The pause after a lack of descriptors, memory or source ports.
 constexpr Duration kRetryTime = 50ms;
-/// A firewall forgets an idle connection, and then drops its end. Probes keep it known, or make it known again.
-constexpr int kSecondsBetweenProbes = 1;
-/// After this long without an answer, the connection proves nothing any more. That is within the default silence.
-constexpr Duration kMaxUnanswered = 40s;
-/// TCP_RTO_MAX_MS, which Linux has from 6.15 on, and its least value.
-constexpr int kMaxRetransmissionTimeOption = 44;
-constexpr Duration kMaxRetransmissionTime = 1s;
-/// The kernel drops what an ended process could not send at all, once its retries have backed off to their limit. With
-/// this limit it tries for 25 s.
-constexpr Duration kPatientRetransmissionTime = 13s;
 /// The connection of an earlier process, which ended during a cut, keeps its two ports until it next retransmits.
-constexpr Duration kTimeToFreePorts = kMaxRetransmissionTime + kConnectingTime;
-constexpr int kMaxSourcePortTries = 16;
+constexpr Duration kTimeToFreePorts = WitnessSockets::kMaxRetransmissionTime + kConnectingTime;
 /// Strangers can hold no more connections than this.
-constexpr size_t kMaxUngreeted = 64;
+constexpr size_t kMaxUnproved = 64;
 /// With more peers than this, those with no connection are forgotten.
 constexpr size_t kMaxPeers = 65'536;
 /// A connection that brings more warnings than this proves nothing.
 constexpr size_t kMaxWarnings = 4096;
-/// The words of a line that has closed are kept for at least this long.
-constexpr Duration kWordLife = 15min;
+constexpr std::array kSignings{Signing::signed_segments, Signing::plain};
 
 Time real_now() { return std::chrono::steady_clock::now(); }
 
@@ -59,31 +51,10 @@ size_t quarter_of_descriptors() {
   return limit.rlim_cur / 4;
 }
 
-Descriptor open_socket(int family) {
-  return Descriptor::open_private([family] { return ::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
-}
-
-void set_option(const Descriptor& socket, int level, int option, int value) {
-  ::setsockopt(socket.get(), level, option, &value, sizeof value);
-}
-
-// Backing off, the kernel would send a dial or a process's end only long after a cut is mended. Until then the old
-// connection would also keep its two ports from the job's next launch.
-void limit_backoff(const Descriptor& socket, Duration limit = kMaxRetransmissionTime) {
-  set_option(socket, IPPROTO_TCP, kMaxRetransmissionTimeOption, static_cast<int>(limit / 1ms));
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxUnanswered / 1ms);
-}
-
-void keep_alive(const Descriptor& socket) {
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kSecondsBetweenProbes);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kSecondsBetweenProbes);
-  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-}
-
-// The peer does not take a reset for the end of this process.
-bool reset_on_close(const Descriptor& socket, bool resets = true) {
-  const linger at_once{.l_onoff = resets ? 1 : 0, .l_linger = 0};
-  return ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once) == 0;
+uint64_t random_id(Crypto& crypto) {
+  uint64_t id = 0;
+  crypto.randomize(std::as_writable_bytes(std::span(&id, 1)));
+  return id | 1;
 }
 
 bool holds(ByteSpan warnings, uint64_t topic) {
@@ -91,57 +62,35 @@ bool holds(ByteSpan warnings, uint64_t topic) {
   return std::search(warnings.begin(), warnings.end(), wanted.begin(), wanted.end()) != warnings.end();
 }
 
-bool bind_to(const Descriptor& socket, Address address, int port) {
-  address.port = static_cast<uint16_t>(port);
-  const SocketAddress own(address);
-  return ::bind(socket.get(), own.get(), own.length) == 0;
-}
-
-Descriptor listen_near(const Address& address, const PortRange& ports) {
-  Descriptor socket = open_socket(SocketAddress(address).family());
-  if (!socket && address.host == Address().host) return listen_near(Address::ipv4(0, address.port), ports);
-  checked(socket.get(), "cannot open a TCP socket");
-  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (!address.is_ipv4()) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  bool is_bound = bind_to(socket, address, address.port);
-  for (int port = ports.first; !is_bound && port <= ports.last; ++port) is_bound = bind_to(socket, address, port);
-  checked(is_bound ? 0 : -1, "cannot bind a TCP socket");
-  checked(::listen(socket.get(), SOMAXCONN), "cannot listen on a TCP socket");
-  // It is set only now, so that dials may share the port but another witness may not.
-  if (ports.first != 0) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
-  return socket;
-}
-
+/// Only its destruction, or the end of its process, closes a connection in order. All else resets it.
 class TcpWitness : public Witness {
  public:
-  TcpWitness(const Address& listen, const PortRange& ports, std::function<void()> on_change,
-             const std::optional<Key>& key)
+  TcpWitness(const Address& listen, const PortRange& ports, std::function<void()> on_change, const Key& key)
       : on_change_(std::move(on_change)),
         key_(key),
-        ports_(ports),
-        listener_(listen_near(listen, ports)),
-        wake_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
-    make_system_crypto()->randomize(std::as_writable_bytes(std::span(&card_, 1)));
-    next_source_port_ = card_.id >> 32;
-    card_.id |= 1;
-    card_.port = local_address(listener_.get()).port;
-    thread_ = start_background_thread("taketurns-watch", [this] { serve(); });
-  }
+        sockets_(listen, ports, secret_),
+        wake_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")),
+        thread_(start_background_thread("taketurns-watch", [this] { serve(); })) {}
 
   ~TcpWitness() override { TcpWitness::stop(); }
 
-  Card card() const override { return card_; }
+  Card card() const override { return {id_, sockets_.port()}; }
 
-  void watch(const Card& card, const Address& host) override { dial_if_due(card, host, Need::vital); }
-  void watch_if_room(const Card& card, const Address& host) override { dial_if_due(card, host, Need::spare); }
+  void watch(const Target& target) override { dial_if_due(target, Need::vital, Sight::none); }
+  void watch_if_room(const Target& target) override { dial_if_due(target, Need::spare, Sight::none); }
+  void recheck(const Target& target) override { dial_if_due(target, Need::vital, Sight::closed); }
 
-  void watch_rails(const Card& card, const std::vector<NamedRail>& rails) override {
+  void watch_rails(const Target& target, const std::vector<NamedRail>& rails) override {
     const std::lock_guard lock(mutex_);
+    const Peer& peer = peers_[target.card.id];
+    const Signing signing =
+        peer.connections > 0 && peer.signed_connections == 0 ? Signing::plain : Signing::signed_segments;
     for (const NamedRail& rail : rails) {
-      const auto is_it = [&](const Connection& each) { return each.peer.id == card.id && each.rail == rail; };
-      if (peers_[card.id].has_ended || !has_room_for(Need::rail) || std::ranges::any_of(connections_, is_it)) continue;
-      auto socket = connect_to(rail.peer.with_port(static_cast<uint16_t>(card.port)), Need::rail, rail.interface);
-      if (socket && *socket) connections_.push_back({std::move(*socket), Stage::dialling, card, Need::rail, {}, rail});
+      const auto is_it = [&](const Connection& each) {
+        return each.peer == target.card.id && each.rail == rail && each.signing == signing;
+      };
+      if (!peer.end && has_room_for(Need::rail) && std::ranges::none_of(connections_, is_it))
+        connect({target.card, rail.peer, target.key}, Need::rail, signing, rail);
     }
     wake();
   }
@@ -149,17 +98,14 @@ class TcpWitness : public Witness {
   Sight sight_of(const Card& card) const override {
     const std::lock_guard lock(mutex_);
     const auto peer = peers_.find(card.id);
-    if (peer == peers_.end()) return Sight::none;
-    if (peer->second.has_ended && peer->second.has_rails) return Sight::ended;
-    if (peer->second.connections > 0) return Sight::connected;
-    return peer->second.has_ended ? Sight::ended : peer->second.connecting_until ? Sight::connecting : Sight::none;
+    return peer != peers_.end() ? peer->second.sight() : Sight::none;
   }
 
-  void acquit(const Card& card, const Address& host) override {
+  void acquit(const Target& target) override {
     const std::lock_guard lock(mutex_);
-    const auto peer = peers_.find(card.id);
-    if (peer != peers_.end() && std::exchange(peer->second.has_ended, false))
-      dial(card, host, peer->second, Need::vital);
+    const auto peer = peers_.find(target.card.id);
+    if (peer != peers_.end() && std::exchange(peer->second.end, std::nullopt) && peer->second.is_idle())
+      dial(target, peer->second, Need::vital);
   }
 
   void make_room(const std::function<std::set<uint64_t>()>& needed) override {
@@ -167,15 +113,9 @@ class TcpWitness : public Witness {
     if (connections_.size() < room_ / 2) return;
     const std::set<uint64_t> ids = needed();
     for (Connection& connection : connections_) {
-      if (connection.stage != Stage::established || ids.contains(connection.peer.id)) continue;
-      if (connection.need == Need::words) {
-        close_line(connection);
-        continue;
-      }
-      if (!reset_on_close(connection.socket)) continue;
-      connection.stage = Stage::closed;
-      peers_.erase(connection.peer.id);
+      if (!connection.is_unproved() && !ids.contains(connection.peer)) drop(connection);
     }
+    std::erase_if(peers_, [&](const auto& peer) { return !ids.contains(peer.first) && !peer.second.end; });
     wake();
   }
 
@@ -184,73 +124,17 @@ class TcpWitness : public Witness {
     const std::lock_guard lock(mutex_);
     if (!warnings_[card.id].insert(topic).second) return;
     for (Connection& connection : connections_) {
-      if (connection.peer.id != card.id || connection.need == Need::words) continue;
-      if (connection.stage == Stage::established && write(connection, topic)) continue;
-      reset_on_close(connection.socket);
+      if (connection.peer == card.id && connection.stage == Stage::established) write(connection, topic);
     }
+    wake();
   }
 
   bool has_ended_without_warning(const Card& card, uint64_t topic) const override {
     const std::lock_guard lock(mutex_);
     const auto peer = peers_.find(card.id);
-    return peer != peers_.end() && peer->second.has_ended && !holds(peer->second.warnings, topic);
-  }
-
-  void open_line(const Card& card, const Address& host, const std::optional<Key>& key) override {
-    if (!key_ || card.id == 0) return;
-    const std::lock_guard lock(mutex_);
-    Lines& lines = lines_with(card.id);
-    if (real_now() < lines.next_dial || !has_room_for(Need::words)) return;
-    lines.next_dial = real_now() + kRedialInterval;
-    Address address = host;
-    address.port = static_cast<uint16_t>(card.port);
-    std::optional<Descriptor> socket = connect_to(address, Need::words);
-    if (!socket || !*socket) return;
-    lines.cipher = make_word_cipher(key.value_or(*key_), card_.id, card.id);
-    connections_.push_back({std::move(*socket), Stage::dialling, card, Need::words});
-    lines.next_dial = kNever;
-    wake();
-  }
-
-  bool leave_word(const Card& card, const Word& word) override {
-    const std::lock_guard lock(mutex_);
-    const auto entry = lines_.find(card.id);
-    if (entry == lines_.end() || entry->second.outbound == nullptr) return false;
-    Lines& lines = entry->second;
-    const auto send_rest = [&lines] {
-      const ByteSpan rest = std::span(lines.last).last(lines.unsent);
-      lines.unsent -= std::max<ssize_t>(0, ::send(lines.outbound->get(), rest.data(), rest.size(), MSG_NOSIGNAL));
-      return lines.unsent == 0;
-    };
-    if (lines.unsent > 0 && !send_rest()) return false;
-    lines.last = seal(*lines.cipher, words_sealed_++, word);
-    lines.unsent = lines.last.size();
-    if (!send_rest()) return false;
-    if (word.is_urgent) set_option(*lines.outbound, IPPROTO_TCP, TCP_NODELAY, 1);  // This flushes a corked socket.
-    return true;
-  }
-
-  void protect_words() override {
-    const bool is_refused = last_refused_send.load() > real_now() - kMaxRetransmissionTime;
-    if (is_refused == are_lines_patient_) return;
-    const std::lock_guard lock(mutex_);
-    are_lines_patient_ = is_refused;
-    const Duration limit = is_refused ? kPatientRetransmissionTime : kMaxRetransmissionTime;
-    for (const auto& [id, lines] : lines_) {
-      if (lines.outbound != nullptr) limit_backoff(*lines.outbound, limit);
-    }
-  }
-
-  std::optional<uint64_t> word_of(const Card& card, uint64_t topic) const override {
-    const std::lock_guard lock(mutex_);
-    const auto lines = lines_.find(card.id);
-    return lines != lines_.end() ? lines->second.words.find(topic) : std::nullopt;
-  }
-
-  bool hears_words(const Card& card) const override {
-    const std::lock_guard lock(mutex_);
-    const auto lines = lines_.find(card.id);
-    return lines != lines_.end() && lines->second.inbound > 0;
+    if (peer == peers_.end()) return false;
+    const std::optional<End>& end = peer->second.end;
+    return end && end->signing == Signing::signed_segments && !holds(end->warnings, topic);
   }
 
   void stop() override {
@@ -260,126 +144,165 @@ class TcpWitness : public Witness {
   }
 
  private:
-  enum class Need : uint64_t { vital, spare, words, rail };
-
-  struct Greeting {
-    uint64_t to;
-    uint64_t from;
+  /// It waits for the signed one to fail, or for a source port.
+  struct PlainDial {
+    Target target;
     Need need;
-  };
-
-  /// A dial that waits for a source port.
-  struct PendingDial {
-    Card card;
-    Address host;
-    Need need;
+    Time due;
     Time given_up;
   };
 
+  /// A connection that was closed in order.
+  struct End {
+    Sight sight;
+    Signing signing;
+    bool is_translated;
+    std::vector<std::byte> warnings;
+  };
+
   struct Peer {
-    int connections = 0;  // Those that are established.
-    bool has_ended = false;
-    std::vector<std::byte> warnings;  // Those of the connection that has ended last.
-    bool has_rails = false;           // Some of its connections may outlast it, because their NIC is dead.
-    bool is_dialled = false;
+    int connections = 0;  // Those that are established,
+    int signed_connections = 0;
+    int dials = 0;  // and those that are not yet, apart from rails.
+    std::optional<End> end;
+    bool has_rails = false;  // Some of its connections may outlast it, because their NIC is dead.
     std::optional<Time> connecting_until;
     Time next_dial{};
-    std::optional<PendingDial> pending;
+    std::optional<PlainDial> plain_dial;
+
+    bool is_dialled() const { return dials > 0 || plain_dial; }
+    bool is_idle() const { return connections == 0 && !is_dialled(); }
+    bool has_signed_end() const { return end && end->signing == Signing::signed_segments; }
+    Sight sight() const {
+      if (end && (connections == 0 || has_rails || has_signed_end())) return end->sight;
+      return connections > 0 ? Sight::connected : connecting_until ? Sight::connecting : Sight::none;
+    }
   };
 
-  /// Those to and from one peer.
-  struct Lines {
-    Time next_dial{};                      // It is kNever while this end's line is being dialled, or is open.
-    const Descriptor* outbound = nullptr;  // That line, once it is open.
-    std::unique_ptr<Cipher> cipher;
-    SealedWord last{};
-    size_t unsent = 0;  // So much of that found the socket full.
-    int inbound = 0;
-    Time inbound_closed{};
-    WordBook words;
-  };
+  enum class Stage : uint8_t { dialling, greeting, established, dropped };
 
   struct Connection {
-    enum class Stage : uint8_t { dialling, awaits_proof, awaits_greeting, established, closed };
-
     Descriptor socket;
+    Signing signing;
     Stage stage;
-    Card peer;
+    uint64_t peer = 0;  // For one that was accepted, it is zero until the greetings are over.
     Need need = Need::vital;
-    std::optional<WordReader> reader;  // A line from the peer has one.
+    Secret secret{};  // That of the end that listens.
     NamedRail rail{};
-    std::vector<std::byte> warnings;  // All that it has brought since it was established.
+    Time kept_until{};  // An unproved one may then have to make way for another.
+    std::optional<WitnessHandshake> handshake;
+    std::vector<std::byte> received;  // A part of a greeting, or all the warnings since the greetings.
+
+    bool is_unproved() const { return peer == 0 && stage != Stage::dropped; }
+    bool is_dial() const { return peer != 0 && stage < Stage::established && need != Need::rail; }
   };
-  using Stage = Connection::Stage;
 
   void wake() const { ::eventfd_write(wake_.get(), 1); }
 
   bool has_room_for(Need need) const {
-    return need == Need::vital || connections_.size() < (need >= Need::words ? room_ / 2 : room_);
+    const size_t taken = connections_.size() - std::ranges::count(connections_, uint64_t{0}, &Connection::peer);
+    return need == Need::vital || taken < (need == Need::rail ? room_ / 2 : room_);
   }
 
-  Lines& lines_with(uint64_t id) {
-    if (const auto known = lines_.find(id); known != lines_.end()) return known->second;
-    std::erase_if(lines_, [now = real_now(), is_full = lines_.size() > kMaxPeers](const auto& entry) {
-      const Lines& lines = entry.second;
-      return lines.inbound == 0 && now >= lines.next_dial && (is_full || now >= lines.inbound_closed + kWordLife);
-    });
-    return lines_[id];
-  }
-
-  void dial_if_due(const Card& card, const Address& host, Need need) {
-    if (card.id == 0) return;
+  void dial_if_due(const Target& target, Need need, Sight sight) {
+    if (target.card.id == 0) return;
     const std::lock_guard lock(mutex_);
-    if (peers_.size() > kMaxPeers) std::erase_if(peers_, [](const auto& peer) { return peer.second.connections == 0; });
-    Peer& known = peers_[card.id];
-    const bool is_due =
-        known.connections == 0 && !known.has_ended && !known.is_dialled && real_now() >= known.next_dial;
-    if (is_due && has_room_for(need)) dial(card, host, known, need);
+    if (peers_.size() > kMaxPeers) std::erase_if(peers_, [](const auto& peer) { return peer.second.is_idle(); });
+    Peer& peer = peers_[target.card.id];
+    if (peer.sight() == sight && !peer.is_dialled() && real_now() >= peer.next_dial && has_room_for(need))
+      dial(target, peer, need);
   }
 
-  void dial(const Card& card, Address host, Peer& peer, Need need) {
-    peer.next_dial = real_now() + kRedialTime;
-    host.port = static_cast<uint16_t>(card.port);
-    const bool was_pending = peer.pending.has_value();
-    peer.pending = {card, host, need, real_now() + 2 * kRedialInterval};
-    try_pending_dial(peer);
-    if (peer.pending && !was_pending) peer.connecting_until = real_now() + kTimeToFreePorts;
+  // A box that has closed a connection may be about to close its listener too, so that dial is never made at once.
+  void dial(const Target& target, Peer& peer, Need need) {
+    const Time now = real_now();
+    peer.next_dial = now + kRedialTime;
+    peer.connecting_until = now + kTimeToFreePorts;
+    peer.plain_dial = {target, need, now + kSigningTime, now + 2 * kRedialInterval};
+    connect(target, need, Signing::signed_segments);
+    if (peer.dials == 0 && !peer.end) make_plain_dial(peer);
     wake();
   }
 
-  void try_pending_dial(Peer& peer) {
-    const auto [card, host, need, given_up] = *std::exchange(peer.pending, std::nullopt);
-    if (peer.connections > 0 || peer.has_ended || real_now() >= given_up) return;
-    std::optional<Descriptor> socket = connect_to(host, need);
-    if (!socket) peer.pending = {card, host, need, given_up};
-    if (!socket || !*socket) return;
-    connections_.push_back({std::move(*socket), Stage::dialling, card, need});
-    peer.is_dialled = true;
-    peer.connecting_until = real_now() + kConnectingTime;
+  void make_plain_dial(Peer& peer) {
+    PlainDial plain = *std::exchange(peer.plain_dial, std::nullopt);
+    const int earlier_dials = peer.dials;
+    if (real_now() < plain.given_up && !connect(plain.target, plain.need, Signing::plain)) {
+      plain.due = real_now() + kRetryTime;
+      peer.plain_dial = plain;
+    } else if (peer.dials > earlier_dials) {
+      peer.connecting_until = real_now() + kConnectingTime;
+    } else {
+      give_up_dialling(plain.target.card.id, 0);
+    }
   }
 
-  // A source port serves any number of peers, but not two connections to one. The listener's own is the last resort,
-  // and no line may take it. Returns nothing if all are taken, and an empty descriptor after any other failure.
-  std::optional<Descriptor> connect_to(const Address& peer, Need need, const std::string& interface = {}) {
-    const SocketAddress address(peer);
-    const Address any = peer.is_ipv4() ? Address::ipv4(0, 0) : Address();
-    const int size = ports_.first != 0 ? ports_.last - ports_.first + 1 : 0;
-    for (int left = std::min(size, kMaxSourcePortTries); left >= (size > 0 && need >= Need::words ? 1 : 0); --left) {
-      Descriptor socket = open_socket(address.family());
-      if (!socket) return Descriptor();
-      limit_backoff(socket);
-      if (!interface.empty())
-        ::setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, interface.data(), interface.size());
-      if (size > 0) {
-        set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-        set_option(socket, SOL_SOCKET, SO_REUSEPORT, left == 0 ? 1 : 0);
-        const uint64_t port = left == 0 ? card_.port : ports_.first + next_source_port_++ % size;
-        if (!bind_to(socket, any, static_cast<int>(port))) continue;
-      }
-      if (::connect(socket.get(), address.get(), address.length) == 0 || errno == EINPROGRESS) return socket;
-      if (errno != EADDRNOTAVAIL) return Descriptor();
+  // Returns false if there is no source port. A signed connection has no timestamps, so its TIME_WAIT would keep the
+  // only pair of ports from the job's next launch for a minute.
+  bool connect(const Target& target, Need need, Signing signing, const NamedRail& rail = {}) {
+    const Secret secret = witness_secret(target.key.value_or(key_), target.card.id);
+    const bool is_plain = signing == Signing::plain;
+    std::optional<Descriptor> socket =
+        sockets_.connect({.peer = target.host.with_port(static_cast<uint16_t>(target.card.port)),
+                          .secret = is_plain ? std::nullopt : std::optional(secret),
+                          .interface = rail.interface,
+                          .may_use_listening_port = is_plain && need != Need::rail});
+    if (socket && *socket) {
+      connections_.push_back({std::move(*socket), signing, Stage::dialling, target.card.id, need, secret, rail});
+      count(connections_.back(), 1);
     }
-    return std::nullopt;
+    return socket.has_value();
+  }
+
+  void give_up_dialling(uint64_t id, int error) {
+    drop_unanswered_dials(id);
+    Peer& peer = peers_[id];
+    peer.plain_dial.reset();
+    stop_connecting(peer, error);
+  }
+
+  void drop_unanswered_dials(uint64_t id) {
+    for (Connection& connection : connections_) {
+      if (connection.peer == id && connection.is_dial() && connection.stage == Stage::dialling) drop(connection);
+    }
+  }
+
+  void stop_connecting(Peer& peer, int error) {
+    peer.connecting_until.reset();
+    has_changed_ = true;
+    if (peer.end && peer.end->sight == Sight::closed)
+      peer.end->sight = error == ECONNREFUSED && peer.end->is_translated ? Sight::refused : Sight::ended;
+  }
+
+  void count(const Connection& connection, int change) {
+    if (connection.is_dial()) peers_[connection.peer].dials += change;
+    if (connection.stage != Stage::established) return;
+    Peer& peer = peers_[connection.peer];
+    peer.connections += change;
+    if (connection.signing == Signing::signed_segments) peer.signed_connections += change;
+    has_changed_ = true;
+  }
+
+  void drop(Connection& connection) {
+    close_in_order(connection.socket, false);
+    count(connection, -1);
+    connection.stage = Stage::dropped;
+  }
+
+  // That a signed dial fails to connect says nothing of the plain one.
+  void fail(Connection& connection, int error = 0) {
+    const bool ends_dialling =
+        connection.is_dial() && (connection.signing == Signing::plain || connection.stage == Stage::greeting);
+    drop(connection);
+    if (ends_dialling) give_up_dialling(connection.peer, error);
+  }
+
+  // A write that fails may have consumed a reset, after which the socket would read as if it had been closed in order.
+  template <typename Value>
+  bool write(Connection& connection, const Value& value) {
+    if (::send(connection.socket.get(), &value, sizeof value, MSG_NOSIGNAL) == sizeof value) return true;
+    fail(connection);
+    return false;
   }
 
   void serve() {
@@ -396,224 +319,193 @@ class TcpWitness : public Witness {
     std::unique_lock lock(mutex_);
     const bool accepts = real_now() >= accept_from_;
     Time until = accepts ? kNever : accept_from_;
-    std::vector<pollfd> polled{{wake_.get(), POLLIN}, {accepts ? listener_.get() : -1, POLLIN}};
+    std::vector<pollfd> polled;
     for (const Connection& connection : connections_) {
       polled.push_back(
           {connection.socket.get(), static_cast<short>(connection.stage == Stage::dialling ? POLLOUT : POLLIN)});
     }
-    for (const auto& [id, peer] : peers_)
-      until = std::min({until, peer.connecting_until.value_or(kNever), peer.pending ? next_retry_ : kNever});
+    const size_t connections = polled.size();
+    for (const Signing signing : kSignings) polled.push_back({accepts ? sockets_.listener(signing) : -1, POLLIN});
+    polled.push_back({wake_.get(), POLLIN});
+    for (const auto& [id, peer] : peers_) {
+      until =
+          std::min({until, peer.connecting_until.value_or(kNever), peer.plain_dial ? peer.plain_dial->due : kNever});
+    }
     lock.unlock();
-    const auto timeout = until == kNever ? -1 : std::max<int64_t>(0, (until - real_now()) / 1ms + 1);
+    const Time began = real_now();
+    const auto timeout = until == kNever ? -1 : until <= began ? 0 : (until - began) / 1ms + 1;
     checked(::poll(polled.data(), polled.size(), static_cast<int>(timeout)), "cannot poll");
     lock.lock();
 
-    eventfd_t count = 0;
-    ::eventfd_read(wake_.get(), &count);
-    auto connection = connections_.begin();
-    for (size_t index = 2; index < polled.size(); ++index, ++connection) {
-      if (polled[index].revents != 0 && connection->stage != Stage::closed) advance(*connection);
+    eventfd_t wakes = 0;
+    ::eventfd_read(wake_.get(), &wakes);
+    size_t index = 0;
+    for (auto connection = connections_.begin(); index < connections; ++index, ++connection) {
+      if (polled[index].revents != 0 && !despite_exceptions([&] { advance(*connection); })) fail(*connection);
     }
-    if (polled[1].revents != 0) accept();
-    connections_.remove_if([](const Connection& each) { return each.stage == Stage::closed; });
-    const bool retries = real_now() >= next_retry_;
-    if (retries) next_retry_ = real_now() + kRetryTime;
-    for (auto& [id, peer] : peers_) {
-      if (retries && peer.pending) try_pending_dial(peer);
-      if (peer.connecting_until && real_now() >= *peer.connecting_until) {
-        peer.connecting_until.reset();
-        has_changed_ = true;
-      }
+    for (const Signing signing : kSignings) {
+      if (polled[index++].revents != 0) accept(signing);
     }
+    for (auto& [id, peer] : peers_) check_deadlines(id, peer, began);
+    connections_.remove_if([](const Connection& each) { return each.stage == Stage::dropped; });
     return std::exchange(has_changed_, false);
   }
 
-  void accept() {
-    Descriptor socket = Descriptor::open_private(
-        [this] { return ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
+  // The sockets have been polled since `polled`, so no pause of this thread makes a dial seem unanswered. A paused
+  // peer's kernel still takes one.
+  void check_deadlines(uint64_t id, Peer& peer, Time polled) {
+    if (peer.plain_dial && polled >= peer.plain_dial->due) make_plain_dial(peer);
+    if (!peer.connecting_until || polled < *peer.connecting_until) return;
+    const auto is_taken = [id](const Connection& each) { return each.peer == id && each.stage == Stage::greeting; };
+    if (std::ranges::none_of(connections_, is_taken)) return stop_connecting(peer, ETIMEDOUT);
+    peer.connecting_until.reset();
+    has_changed_ = true;
+  }
+
+  void accept(Signing signing) {
+    if (static_cast<size_t>(std::ranges::count_if(connections_, &Connection::is_unproved)) >= most_unproved_) {
+      const auto deadline = [](const Connection& each) { return each.is_unproved() ? each.kept_until : kNever; };
+      Connection& stalest = *std::ranges::min_element(connections_, {}, deadline);
+      if (real_now() < stalest.kept_until) return void(accept_from_ = real_now() + 1ms);
+      drop(stalest);
+    }
+    Descriptor socket = sockets_.accept(signing);
     if (!socket) {
       if (errno != EAGAIN) accept_from_ = real_now() + kRetryTime;
       return;
     }
-    const auto is_ungreeted = [](const Connection& each) { return each.stage == Stage::awaits_greeting; };
-    if (static_cast<size_t>(std::ranges::count_if(connections_, is_ungreeted)) >= kMaxUngreeted)
-      std::ranges::find_if(connections_, is_ungreeted)->stage = Stage::closed;
-    limit_backoff(socket);
-    connections_.push_back({std::move(socket), Stage::awaits_greeting});
-  }
-
-  // These few bytes travel in one segment, so a part of them means that the other end is no witness.
-  template <typename Value>
-  static bool write(const Connection& connection, const Value& value) {
-    return ::send(connection.socket.get(), &value, sizeof value, MSG_NOSIGNAL) == sizeof value;
-  }
-  template <typename Value>
-  static bool read(const Connection& connection, Value& value, int flags = 0) {
-    return ::recv(connection.socket.get(), &value, sizeof value, flags) == sizeof value;
-  }
-
-  // The peer counts a connection as established before this end does, and must not see it end until it has the
-  // warnings.
-  void hide_end_if_warned(const Connection& connection) const {
-    if (connection.need != Need::words && warnings_.contains(connection.peer.id)) reset_on_close(connection.socket);
-  }
-
-  void repeat_warnings(const Connection& connection) const {
-    const auto topics = warnings_.find(connection.peer.id);
-    const auto repeat = [&](uint64_t topic) { return write(connection, topic); };
-    if (topics != warnings_.end() && std::ranges::all_of(topics->second, repeat))
-      reset_on_close(connection.socket, false);
-  }
-
-  // A reset or a timeout may be a firewall's answer to a probe, but the kernel closes in order.
-  void read_warnings_or_end(Connection& connection, Peer& peer) {
-    std::array<std::byte, 256> bytes;
-    connection.warnings.reserve(connection.warnings.size() + bytes.size());  // None may be lost once it is read.
-    const ssize_t size = ::recv(connection.socket.get(), bytes.data(), bytes.size(), 0);
-    if (size > 0 && connection.warnings.size() < kMaxWarnings * sizeof(uint64_t)) {
-      connection.warnings.insert(connection.warnings.end(), bytes.begin(), bytes.begin() + size);
-      return;
-    }
-    if (size == 0) {
-      peer.has_ended = true;
-      peer.warnings = std::move(connection.warnings);
-    } else {
-      reset_on_close(connection.socket);
-    }
-    --peer.connections;
-    connection.stage = Stage::closed;
-    has_changed_ = true;
+    connections_.push_back({.socket = std::move(socket),
+                            .signing = signing,
+                            .stage = Stage::greeting,
+                            .secret = secret_,
+                            .kept_until = real_now() + (signing == Signing::plain ? kRetryTime : kGreetingTime)});
   }
 
   void advance(Connection& connection) {
-    if (connection.stage == Stage::dialling) hide_end_if_warned(connection);
-    if (connection.stage == Stage::dialling &&
-        write(connection, Greeting{connection.peer.id, card_.id, connection.need})) {
-      connection.stage = Stage::awaits_proof;
-      return;
+    if (connection.stage == Stage::dropped) return;
+    if (connection.stage == Stage::established) return read_warnings_or_end(connection);
+    if (!connection.handshake && !begin_handshake(connection)) return;
+    if (connection.stage == Stage::greeting) return read_greeting(connection);
+    connection.stage = Stage::greeting;
+    if (Peer& peer = peers_[connection.peer]; connection.is_dial()) {
+      peer.plain_dial.reset();
+      if (peer.connecting_until) peer.connecting_until = real_now() + kGreetingTime;
     }
-    // Two that dial from their listening ports at once get one connection, on which both greet.
-    if (Greeting greeting{}; connection.stage == Stage::awaits_proof && read(connection, greeting, MSG_PEEK) &&
-                             greeting.to == card_.id && read(connection, greeting) && write(connection, card_.proof)) {
-      return;
-    }
-    if (connection.stage == Stage::awaits_greeting) {
-      Greeting greeting{};
-      connection.stage = Stage::closed;
-      if (!read(connection, greeting) || greeting.to != card_.id || !has_room_for(greeting.need)) return;
-      connection.peer.id = greeting.from;
-      if (greeting.need == Need::words) return accept_line(connection);
-      if (greeting.need == Need::rail) accept_rail(connection);
-      Peer& peer = peers_[greeting.from];
-      hide_end_if_warned(connection);
-      if (write(connection, card_.proof)) establish(connection, peer);
-      return;
-    }
-    if (connection.need == Need::words) return advance_line(connection);
-    Peer& peer = peers_[connection.peer.id];
-    if (connection.stage == Stage::established) return read_warnings_or_end(connection, peer);
-    has_changed_ = true;
-    peer.is_dialled &= connection.need == Need::rail;
-    if (!peer.is_dialled) peer.connecting_until.reset();
-    if (reads_proof(connection)) return establish(connection, peer);
-    connection.stage = Stage::closed;
+    write(connection, connection.handshake->open(id_, connection.need));
   }
 
-  static bool reads_proof(const Connection& connection) {
-    uint64_t proof = 0;
-    return connection.stage == Stage::awaits_proof && read(connection, proof) && proof == connection.peer.proof;
+  bool begin_handshake(Connection& connection) {
+    const std::optional<Address> peer = peer_address(connection.socket);
+    if (!peer) {
+      int error = 0;
+      socklen_t size = sizeof error;
+      ::getsockopt(connection.socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+      fail(connection, error);
+      return false;
+    }
+    const WitnessHandshake::Path path{local_address(connection.socket.get()), *peer,
+                                      connection.signing == Signing::signed_segments};
+    connection.handshake.emplace(*crypto_, connection.secret, path);
+    return true;
   }
 
-  // On a subnet with several NICs, the route would send every connection's end by the first.
-  static void accept_rail(Connection& connection) {
-    connection.need = Need::rail;
-    SocketAddress peer;
-    if (::getpeername(connection.socket.get(), peer.get(), &peer.length) != 0) return;
-    const Address own = local_address(connection.socket.get());
-    if (const InterfaceIndex interface = interface_at(own); must_name_interface(to_address(peer.get()), own, interface))
-      set_option(connection.socket, SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(interface));
+  /// Appends at most so many bytes to those that the connection has received. Returns as recv() does.
+  static ssize_t receive(Connection& connection, size_t most) {
+    const size_t held = connection.received.size();
+    connection.received.resize(held + most);
+    const ssize_t size = ::recv(connection.socket.get(), &connection.received[held], most, 0);
+    connection.received.resize(held + std::max<ssize_t>(size, 0));
+    return size;
   }
 
-  void accept_line(Connection& connection) {
-    if (!key_) return;
-    Lines& lines = lines_with(connection.peer.id);
-    connection.need = Need::words;
-    connection.reader.emplace(make_word_cipher(*key_, connection.peer.id, card_.id));
-    if (!write(connection, card_.proof)) return;
+  void read_greeting(Connection& connection) {
+    Greeting greeting;
+    if (receive(connection, sizeof greeting - connection.received.size()) <= 0) return fail(connection);
+    if (connection.received.size() < sizeof greeting) return;
+    std::memcpy(&greeting, std::exchange(connection.received, {}).data(), sizeof greeting);
+    if (connection.handshake->is_crossed_by(greeting)) {
+      if (id_ > connection.peer) return;  // The end with the lower id listens.
+      connection.secret = secret_;
+      if (!begin_handshake(connection)) return;
+    }
+    WitnessHandshake& handshake = *connection.handshake;
+    if (is_repeated(greeting) || !handshake.read(greeting)) return fail(connection);
+    if (connection.is_unproved() && !has_room_for(handshake.opening().need)) return fail(connection);
+    connection.kept_until = real_now() + kGreetingTime;
+    const std::optional<Greeting> reply = handshake.reply();
+    handshake.is_done() ? establish(connection, reply) : void(write(connection, *reply));
+  }
+
+  // Copies of one recorded greeting would otherwise keep every place for unproved connections taken.
+  bool is_repeated(const Greeting& greeting) const {
+    return greeting.step == 0 && std::ranges::any_of(connections_, [&](const Connection& each) {
+             return each.is_unproved() && each.handshake && each.handshake->opening().nonce == greeting.nonce;
+           });
+  }
+
+  // The peer may count the connection already, and must not see it end in order until it has the warnings.
+  void establish(Connection& connection, const std::optional<Greeting>& last) {
+    const Greeting& opening = connection.handshake->opening();
+    const uint64_t id = last ? opening.dialler : connection.peer;
+    Peer& peer = peers_[id];
+    const auto topics = warnings_.find(id);
+    close_in_order(connection.socket, topics == warnings_.end());
+    if (last && !write(connection, *last)) return;
+    const auto repeat = [&](uint64_t topic) { return write(connection, topic); };
+    if (topics != warnings_.end() && !std::ranges::all_of(topics->second, repeat)) return;
+    close_in_order(connection.socket, true);
+
+    count(connection, -1);
     connection.stage = Stage::established;
-    keep_alive(connection.socket);
-    ++lines.inbound;
-  }
-
-  void advance_line(Connection& connection) {
-    Lines& lines = lines_.at(connection.peer.id);
-    if (reads_proof(connection)) {
-      connection.stage = Stage::established;
-      keep_alive(connection.socket);
-      set_option(connection.socket, IPPROTO_TCP, TCP_CORK, 1);
-      if (are_lines_patient_) limit_backoff(connection.socket, kPatientRetransmissionTime);
-      lines.outbound = &connection.socket;
-      return;
-    }
-    std::array<std::byte, 16 << 10> bytes;
-    const ssize_t size = connection.reader ? ::recv(connection.socket.get(), bytes.data(), bytes.size(), 0) : 0;
-    const auto keep = [&](const Word& word) {
-      lines.words.add(word);
-      has_changed_ |= word.is_urgent;
-    };
-    if (size <= 0 || !connection.reader->read(std::span(bytes).first(size), keep)) close_line(connection);
-  }
-
-  void close_line(Connection& connection) {
-    Lines& lines = lines_.at(connection.peer.id);
-    connection.stage = Stage::closed;
-    if (connection.reader) {
-      --lines.inbound;
-      lines.inbound_closed = real_now();
-      has_changed_ = true;
-    } else {
-      lines.outbound = nullptr;
-      lines.unsent = 0;
-      lines.next_dial = real_now() + kRedialInterval;
-    }
-  }
-
-  void establish(Connection& connection, Peer& peer) {
-    connection.stage = Stage::established;
-    keep_alive(connection.socket);
-    repeat_warnings(connection);
-    ++peer.connections;
+    connection.peer = id;
+    connection.need = opening.need;
+    count(connection, 1);
     peer.has_rails |= connection.need == Need::rail;
-    peer.has_ended = false;
-    has_changed_ = true;
+    if (!peer.has_signed_end()) peer.end.reset();
+    peer.plain_dial.reset();
+    peer.connecting_until.reset();
+    if (connection.handshake->is_translated()) drop_unanswered_dials(id);
+    if (last && connection.need == Need::rail) despite_exceptions([&] { keep_to_own_nic(connection.socket); });
+  }
+
+  // A reset or a timeout may be a firewall's answer to a probe, but the kernel closes in order.
+  void read_warnings_or_end(Connection& connection) {
+    const ssize_t size = receive(connection, 256);
+    if (size > 0 && connection.received.size() <= kMaxWarnings * sizeof(uint64_t)) return;
+    drop(connection);
+    Peer& peer = peers_[connection.peer];
+    if (peer.connections == 0) drop_unanswered_dials(connection.peer);  // They would hold up a new one.
+    const bool is_plain = connection.signing == Signing::plain;
+    if (size != 0 || (is_plain && (peer.signed_connections > 0 || peer.end))) return;
+    peer.end = {is_plain ? Sight::closed : Sight::ended, connection.signing, connection.handshake->is_translated(),
+                std::move(connection.received)};
+    peer.next_dial = {};
+    drop_unanswered_dials(connection.peer);
   }
 
   const std::function<void()> on_change_;
-  const std::optional<Key> key_;
+  const Key key_;
+  const std::unique_ptr<Crypto> crypto_ = make_system_crypto();
+  const uint64_t id_ = random_id(*crypto_);
+  const Secret secret_ = witness_secret(key_, id_);
   const size_t room_ = quarter_of_descriptors();
-  const PortRange ports_;
-  const Descriptor listener_;
-  const Descriptor wake_;
-  Card card_;
+  const size_t most_unproved_ = std::clamp<size_t>(room_ / 4, 1, kMaxUnproved);
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<bool> are_lines_patient_ = false;
-  mutable std::mutex mutex_;  // It guards the next nine.
+  mutable std::mutex mutex_;  // It guards the next six.
+  WitnessSockets sockets_;
   std::list<Connection> connections_;
   std::map<uint64_t, Peer> peers_;
   std::map<uint64_t, std::set<uint64_t>> warnings_;  // The topics on which each peer has been warned.
-  std::map<uint64_t, Lines> lines_;
-  uint64_t words_sealed_ = 0;
   Time accept_from_{};
-  Time next_retry_{};
-  uint64_t next_source_port_ = 0;
   bool has_changed_ = false;
+  const Descriptor wake_;
   std::jthread thread_;
 };
 
 }  // namespace
 
 std::unique_ptr<Witness> make_witness(const Address& listen, const PortRange& ports, std::function<void()> on_change,
-                                      const std::optional<Key>& key) {
+                                      const Key& key) {
   return std::make_unique<TcpWitness>(listen, ports, std::move(on_change), key);
 }
 

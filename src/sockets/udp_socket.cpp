@@ -11,8 +11,6 @@
 #include <climits>
 #include <random>
 
-#include "sockets/refused_sends.h"
-
 namespace taketurns {
 namespace {
 
@@ -173,8 +171,6 @@ void UdpSocket::send_prepared(PreparedSend& prepared, std::span<const iovec> pie
 void UdpSocket::finish(const PreparedSend& prepared) {
   if (prepared.lost_source) reply_sources_.forget(prepared.to);
   exceeded_mtu_ = prepared.failure == EMSGSIZE;
-  constexpr std::array kRefusals{EPERM, EACCES, ENETDOWN, ENETUNREACH, EHOSTUNREACH};
-  if (std::ranges::count(kRefusals, prepared.failure) > 0) last_refused_send = std::chrono::steady_clock::now();
 }
 
 int UdpSocket::send_batch(Origin origin, const Address& to, std::span<const iovec> pieces, size_t stride) const {

@@ -2,11 +2,14 @@
 // group may fail, but nothing may crash or throw.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include <cstring>
 #include <deque>
 
 #include "collective/communicator.h"
+#include "crypto/system_crypto.h"
 #include "dealing/agreement.h"
 #include "durable/digest.h"
+#include "peers/witness_handshake.h"
 #include "sim/host.h"
 
 namespace taketurns::collective {
@@ -36,7 +39,10 @@ void parse(const ByteSpan bytes) {
   if (const auto ports = read_offer(bytes); !ports.empty() && !std::ranges::equal(write_offer(ports).bytes, bytes))
     std::abort();
   take_record<PeerNews>(rest = bytes);
-  WordReader(make_word_cipher({}, 1, 2)).read(bytes, [](const Word&) { std::abort(); });
+  if (WitnessHandshake::Greeting greeting; bytes.size() == sizeof greeting) {
+    std::memcpy(&greeting, bytes.data(), sizeof greeting);
+    if (WitnessHandshake(*make_system_crypto(), {}, {}).read(greeting)) std::abort();
+  }
   if (const auto greeting = take_record<Greeting>(rest = bytes)) parse_farewell(greeting->farewell);
   if (const auto envelope = take_record<Envelope>(rest = bytes)) {
     const Blob once = encode(*envelope);

@@ -1,4 +1,5 @@
-// The agreement alone, against a scheduler that loses, repeats and reorders messages, and lies about silences.
+// The agreement alone, against a scheduler that loses, repeats and reorders messages, and lies about silences and
+// deaths.
 #include "membership/agreement.h"
 
 #include <gtest/gtest.h>
@@ -17,7 +18,8 @@ enum class Planted : uint8_t {
   takes_silence_for_death,
   forgets_progress,
   forges_votes,
-  clears_all_the_dead
+  clears_all_the_dead,
+  warns_none_of_the_dead
 };
 
 class Trial {
@@ -90,8 +92,9 @@ class Trial {
     if (killed_[to] || ranks_[to].status() != Status::open) return;
     ranks_[to].on_dead(dead);
     const bool is_connected = !has_false_silences_ || random_.chance(0.8);
-    if (planted_ == Planted::clears_all_the_dead || (is_connected && !ranks_[dead].bypassed()[to]))
-      ranks_[to].on_cleared(dead);
+    const bool is_warned = ranks_[dead].bypassed()[to] &&
+                           !(planted_ == Planted::warns_none_of_the_dead && ranks_[dead].knowledge().dead[to]);
+    if (planted_ == Planted::clears_all_the_dead || (is_connected && !is_warned)) ranks_[to].on_cleared(dead);
     advance(to);
   }
 
@@ -105,6 +108,8 @@ class Trial {
     if (!has_false_silences_) return;
     const bool is_lost = random_.chance(0.6);
     ranks_[rank].set_lost(other, is_lost);
+    // A live rank seems dead if it has been replaced, or if a box or a stranger has closed a plain connection.
+    if (random_.chance(false_deaths_)) ranks_[rank].on_dead(other);
     if (is_lost && planted_ == Planted::takes_silence_for_death) {
       ranks_[rank].on_dead(other);
       ranks_[rank].on_cleared(other);
@@ -161,6 +166,7 @@ class Trial {
   bool has_false_silences_;
   bool hides_decisions_ = random_.chance(0.5);
   double deadliness_ = random_.chance(0.5) ? 0.03 : 0.2;
+  double false_deaths_ = random_.chance(0.5) ? 0 : 0.2;
   std::vector<Agreement> ranks_;
   std::vector<uint64_t> held_;
   RankSet asked_;
@@ -188,6 +194,7 @@ TEST(AgreementSearch, FindsPlantedFaults) {
                                          {Planted::takes_silence_for_death, "two decisions"},
                                          {Planted::forges_votes, "two decisions"},
                                          {Planted::clears_all_the_dead, "two decisions"},
+                                         {Planted::warns_none_of_the_dead, "two decisions"},
                                          {Planted::forgets_progress, "a survivor lacks a result"}}) {
     uint64_t seed = 0;
     while (seed < kSeeds && Trial(seed, planted).run() != symptom) ++seed;
@@ -215,8 +222,7 @@ TEST(Knowledge, TheLargestFitsInOneMessage) {
   for (int rank = 0; rank < kMaxRanksToChange; rank += 2) every_other.set(rank);
   const std::vector newcomers(
       kMaxNewcomers,
-      Newcomer{
-          {UINT64_MAX, {UINT64_MAX, UINT64_MAX, UINT64_MAX}}, Address().with_port(65'535), UINT64_MAX, UINT32_MAX});
+      Newcomer{{UINT64_MAX, {UINT64_MAX, UINT64_MAX}}, Address().with_port(65'535), UINT64_MAX, UINT32_MAX});
   const Knowledge largest{kMaxRanksToChange,
                           every_other,
                           every_other,

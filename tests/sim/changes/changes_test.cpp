@@ -152,6 +152,39 @@ TEST(Shrink, ARankThatReturnsAfterTheOthersHaveFinishedDoesNotGoOnAlone) {
   }
 }
 
+TEST(Shrink, NorDoesOneThatWasReplacedWhileItWasFrozen) {
+  ElasticJob job(3, 1, 60s);
+  job.pass(1s);
+  job.separate({2});
+  job.hosts[2].pause();
+  job.hosts[0].run([&] {
+    Subscription finder(job.process(0).monitor, 1, 60s, true, {});
+    finder.add(0, job.process(2).monitor.card());
+    finder.report_replaced(0);
+  });
+  job.pass(3s);
+  expect_one_group(job, {0, 1});
+  job.kill(0);
+  job.kill(1);
+  job.separate({});
+  job.hosts[2].resume();
+  job.pass(15s);
+  EXPECT_EQ(check_record(job.careers), "");
+  EXPECT_TRUE(job.career(2).error);
+}
+
+TEST(Shrink, WithoutSignedConnectionsNeedsAPlainMajority) {
+  ElasticJob job(3, 1, 60s);
+  job.tcp.is_signed = false;
+  job.pass(1s);
+  job.kill(0);
+  job.pass(2s);
+  expect_one_group(job, {1, 2});
+  job.kill(1);
+  job.pass(6s);
+  expect_error(job, 2, ErrorCode::no_quorum, "No signed TCP connection");
+}
+
 TEST(Shrink, NorDoesOneThatWasFrozenWithinAChange) {
   for (int packets = 0; packets < 80; ++packets) {
     ElasticJob job(3, packets + 1);
@@ -345,6 +378,28 @@ TEST(Shrink, ACollectiveThatFailedOnSomeSurvivorsMayStillTakeEffectOnAll) {
   }
   EXPECT_GT(redeemed, 0);
   EXPECT_GT(dropped, 0);
+}
+
+// Rank 2 may have passed the barrier, since it has both tokens.
+TEST(Shrink, CallsThatDifferTakeNoEffectButEarlierOnesMay) {
+  SimulatedJob job(3);
+  job.barrier();
+  job.pass(1s);
+  job.is_cut = [](int from, int) { return from == 2; };
+  job.barrier();
+  for (const int rank : {0, 1}) job.all_reduce(rank, 10 + rank);
+  job.pass(100ms);
+  ASSERT_THAT(job.error_of(0), HasSubstr("differ in collective 3"));
+  std::vector<uint64_t> in_effect;
+  for (const int rank : {0, 1}) {
+    job.hosts[rank].run([&, rank] {
+      job.process(rank).communicator->change({}, [&](const Succession::Outcome& outcome) {
+        in_effect.push_back(std::get<Succession::Next>(outcome).charter.collectives);
+      });
+    });
+  }
+  job.pass(2 * kTimeout);
+  EXPECT_THAT(in_effect, ElementsAre(2, 2));
 }
 
 TEST(Grow, AReplacementJoinsThroughAnyMember) {

@@ -34,6 +34,7 @@ struct Career {
 inline std::string check_record(const std::deque<Career>& careers) {
   std::map<uint64_t, std::vector<Address>> lists;
   std::map<uint64_t, uint64_t> in_effect;
+  std::map<uint64_t, uint64_t> predecessors;
   std::set<std::pair<uint64_t, int>> places;
   for (const Career& career : careers) {
     const Stay* last = nullptr;
@@ -43,6 +44,8 @@ inline std::string check_record(const std::deque<Career>& careers) {
       if (lists.try_emplace(stay.generation, stay.members).first->second != stay.members) return "another list" + where;
       if (!places.emplace(stay.generation, stay.rank).second) return "a rank is taken twice" + where;
       if (const Stay* const before = std::exchange(last, &stay)) {
+        if (predecessors.try_emplace(stay.generation, before->generation).first->second != before->generation)
+          return "another generation came before" + where;
         if (before->applied != stay.change.collectives ||
             in_effect.try_emplace(before->generation, before->applied).first->second != before->applied) {
           return "other collectives took effect" + where;

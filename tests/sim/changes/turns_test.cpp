@@ -85,9 +85,7 @@ class SharedLink {
     for (const Rate rate : {kLinkRate, kLinkRate, Rate::bits_per_second(100e9)})
       fabric_.add_port(Port(rate, kBuffer, 50us, random_));
     tcp_ = {.is_running = [this](const Witness::Card& card) { return card.id != killed_; },
-            .has_ended = [this](int, const Witness::Card& card) { return card.id == killed_; },
-            .is_cut = [](int, int) { return false; },
-            .on_flush = [] {}};
+            .has_ended = [this](int, const Witness::Card& card) { return card.id == killed_; }};
     for (int job = 0; job < jobs; ++job) {
       GroupOptions options;
       for (int rank = 0; rank < kRanks; ++rank) {

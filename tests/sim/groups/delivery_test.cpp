@@ -107,6 +107,7 @@ TEST(Attempts, ShareNoNameOfAStream) {
       EXPECT_TRUE(names.insert(stream.name).second) << stream.name;
     for (const int rank : {0, 1}) job.close(rank);
     job.pass(1s);
+    job.name_groups(job.options().name, 1);
     for (const int rank : {0, 1}) rank == attempt ? job.start(rank) : job.regroup(rank);
   }
 }

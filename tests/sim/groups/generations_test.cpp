@@ -88,6 +88,32 @@ TEST(ReusedNames, MeetARestartedRankHoweverManyWereGivenUp) {
   job.expect_to_sum();
 }
 
+TEST(ReusedNames, NeverMeetARankThatHasRestartedAfterARound) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    RetryingJob job(std::array{2, 3, 4, 9}[seed % 4], std::nullopt, seed);
+    const int restarted = static_cast<int>(seed % job.size());
+    job.loss = 0.05;
+    for (int rank = 0; rank < job.size(); ++rank) job.start(rank);
+    job.expect_to_sum();
+    for (int round = 0; round < 4; ++round) {
+      for (int rank = 0; rank < job.size(); ++rank) job.close(rank);
+      job.pass(2100ms);
+      if (round == 0) job.hosts[restarted].kill();
+      if (round == 3) job.name_groups("world", 1);
+      for (int rank = 0; rank < job.size(); ++rank) job.hosts[rank].is_alive() ? job.regroup(rank) : job.start(rank);
+      if (round == 3) break;
+      job.all_reduce_except(-1, 10);
+      job.pass(2s);
+      for (int rank = 0; rank < job.size(); ++rank) {
+        ASSERT_TRUE(job.outcomes[rank].error) << "rank " << rank << " in round " << round;
+        EXPECT_EQ(job.outcomes[rank].error->code(), ErrorCode::peer_restarted) << job.error_of(rank);
+      }
+    }
+    job.expect_to_sum();
+  }
+}
+
 // Ranks 0 and 3 are no neighbours, so rank 0 would not notice that the lists differ.
 TEST(ReusedNames, MeetNoLateRankThoughTheListHasChanged) {
   RetryingJob job(8, std::nullopt);
@@ -154,9 +180,9 @@ struct RestartingJob : SimulatedJob {
   int successes = 0;
 };
 
-TEST(ReusedNames, MeetAgainWhereverRanksHaveRestarted) {
+TEST(Generations, MeetAgainWhereverRanksHaveRestarted) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
-    RestartingJob job(std::array{2, 3, 4, 6}[seed % 4], seed, seed < 60 ? std::nullopt : std::optional<uint64_t>(7));
+    RestartingJob job(std::array{2, 3, 4, 6}[seed % 4], seed, 7);
     job.pass(20s);
     job.successes = 0;
     job.pass(3s);

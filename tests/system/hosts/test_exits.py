@@ -1,4 +1,4 @@
-"""A rank exits without a goodbye, while none of its packets arrive."""
+"""None of a rank's packets arrive during its last calls. It exits without a goodbye as soon as those succeed."""
 
 import subprocess
 import sys
@@ -29,15 +29,13 @@ def begin_round(ranks):
 def test_the_last_calls_succeed_once_the_cut_is_mended(world, hook):
     router, *hosts = world.routed(2)
     ranks = [host.start(sys.executable, "-c", RANK, str(n), stdin=subprocess.PIPE) for n, host in enumerate(hosts)]
-    rounds_with_lines = 0
-    while rounds_with_lines < 3:
-        rounds_with_lines += hosts[1].run("ss -Htn state established").count("\n") >= 3
+    for _ in range(5):
         begin_round(ranks)
         assert [rank.stdout.readline() for rank in ranks] == ["\n", "\n"]
     cutter = router if hook == "forward" else hosts[1]
     cutter.filter(hook, ["ip saddr 10.0.2.2 drop"])
     begin_round(ranks)
-    succeeds(ranks[1])
-    time.sleep(4)  # With quick retries, the kernel would give up sooner on what an ended process could not send.
+    time.sleep(4)
     cutter.filter(hook, [])
+    succeeds(ranks[1])
     succeeds(ranks[0])

@@ -27,18 +27,11 @@ struct Outcome {
 /// The idle TCP connections between a job's processes. A card's id numbers the process, and its port is the rank.
 struct SimulatedTcp {
   bool passes = true;
+  bool is_signed = true;
   std::function<bool(const Witness::Card&)> is_running;
   std::function<bool(int watcher, const Witness::Card&)> has_ended;
   std::set<std::pair<uint64_t, uint64_t>> connections;
   std::set<std::array<uint64_t, 3>> warnings;  // Each has its writer, reader and topic.
-  /// By writer and reader. As in the worst case, only an urgent word or the writer's end brings the earlier ones.
-  struct Line {
-    WordBook written;
-    WordBook flushed;
-  };
-  std::map<std::pair<uint64_t, uint64_t>, Line> lines;
-  std::function<bool(int from, int to)> is_cut;
-  std::function<void()> on_flush;
 };
 
 class SimulatedWitness : public Witness {
@@ -46,40 +39,19 @@ class SimulatedWitness : public Witness {
   SimulatedWitness(SimulatedTcp& tcp, const Card& card) : tcp_(tcp), card_(card) {}
 
   Card card() const override { return card_; }
-  void watch(const Card& peer, const Address&) override {
+  void watch(const Target& target) override {
+    const Card& peer = target.card;
     if (tcp_.passes && tcp_.is_running(peer)) tcp_.connections.insert(std::minmax(card_.id, peer.id));
   }
   Sight sight_of(const Card& peer) const override {
     if (!tcp_.connections.contains(std::minmax(card_.id, peer.id))) return Sight::none;
     return has_ended(peer) ? Sight::ended : Sight::connected;
   }
-  void acquit(const Card&, const Address&) override {}
+  void recheck(const Target&) override {}
+  void acquit(const Target&) override {}
   void warn(const Card& peer, uint64_t topic) override { tcp_.warnings.insert({card_.id, peer.id, topic}); }
   bool has_ended_without_warning(const Card& peer, uint64_t topic) const override {
-    return sight_of(peer) == Sight::ended && !tcp_.warnings.contains({peer.id, card_.id, topic});
-  }
-
-  void open_line(const Card& peer, const Address&, const std::optional<Key>&) override {
-    if (tcp_.passes && tcp_.is_running(peer)) tcp_.lines[{card_.id, peer.id}];
-  }
-  bool leave_word(const Card& peer, const Word& word) override {
-    const auto line = tcp_.lines.find({card_.id, peer.id});
-    if (line == tcp_.lines.end() || has_ended(peer)) return false;
-    line->second.written.add(word);
-    if (word.is_urgent) {
-      line->second.flushed = line->second.written;
-      tcp_.on_flush();
-    }
-    return true;
-  }
-  std::optional<uint64_t> word_of(const Card& peer, uint64_t topic) const override {
-    const auto line = tcp_.lines.find({peer.id, card_.id});
-    if (line == tcp_.lines.end() || tcp_.is_cut(static_cast<int>(peer.port), static_cast<int>(card_.port)))
-      return std::nullopt;
-    return (has_ended(peer) ? line->second.written : line->second.flushed).find(topic);
-  }
-  bool hears_words(const Card& peer) const override {
-    return tcp_.lines.contains({peer.id, card_.id}) && !has_ended(peer);
+    return tcp_.is_signed && sight_of(peer) == Sight::ended && !tcp_.warnings.contains({peer.id, card_.id, topic});
   }
 
  private:
@@ -92,7 +64,7 @@ class SimulatedWitness : public Witness {
 /// As a GroupEndpoint, whose calls go to its latest group.
 struct Process {
   Process(Core& core, SimulatedTcp& tcp, const Witness::Card& card)
-      : monitor(core, card.id, [this](const Address& peer, Time) { return peer == vacant; }),
+      : monitor(core, card.id, {.is_vacant = [this](const Address& peer, Time) { return peer == vacant; }}),
         environment{core, monitor} {
     monitor.set_witness(std::make_unique<SimulatedWitness>(tcp, card));
   }
@@ -156,8 +128,6 @@ class SimulatedJob {
       const auto rank = static_cast<int>(card.port);
       return !tcp.is_running(card) && refuses(rank) && !is_cut(rank, watcher);
     };
-    tcp.is_cut = [this](int from, int to) { return is_cut(from, to); };
-    tcp.on_flush = [this] { after(100us, [this] { wake_witnesses(); }); };
     for (int rank = 0; rank < size; ++rank) start(rank);
     data.resize(size);
     outcomes.resize(size);
@@ -170,26 +140,27 @@ class SimulatedJob {
 
   void start(int rank) {
     options_.rank = rank;
-    hosts[rank].start(
-        {.key = key_,
-         .settings = {.nic_rate = kNicRate, .mtu = Bytes(9000)},
-         .make_application = [this, rank](Transport& transport) {
-           const auto was_refused = [this](const Address& peer, Time since) {
-             const std::vector<Address>& all = options_.members;
-             const auto rank = static_cast<int>(std::ranges::find(all, peer) - all.begin());
-             return since <= last_refusal && rank < size() && refuses(rank);
-           };
-           process_ids_[rank] = ++processes_started_;
-           auto process = std::make_shared<Process>(dynamic_cast<Core&>(transport), tcp,
-                                                    Witness::Card{process_ids_[rank], 0, static_cast<uint64_t>(rank)});
-           process->environment.was_refused = was_refused;
-           process->environment.look_up = [this](const std::string& name) { return look_up(name); };
-           process->environment.host_id = process->environment.nic_id = machines_ > 0 ? 1 + rank % machines_ : 0;
-           if (opens_at_start) process->open(options_);
-           ranks_[rank] = process.get();
-           this->transport = &transport;
-           return process;
-         }});
+    hosts[rank].start({.key = key_,
+                       .settings = {.nic_rate = kNicRate, .mtu = Bytes(9000)},
+                       .make_application = [this, rank](Transport& transport) {
+                         const auto was_refused = [this](const Address& peer, Time since) {
+                           const std::vector<Address>& all = options_.members;
+                           const auto rank = static_cast<int>(std::ranges::find(all, peer) - all.begin());
+                           return since <= last_refusal && rank < size() && refuses(rank);
+                         };
+                         process_ids_[rank] = ++processes_started_;
+                         auto process =
+                             std::make_shared<Process>(dynamic_cast<Core&>(transport), tcp,
+                                                       Witness::Card{process_ids_[rank], static_cast<uint64_t>(rank)});
+                         process->environment.was_refused = was_refused;
+                         process->environment.look_up = [this](const std::string& name) { return look_up(name); };
+                         process->environment.host_id = process->environment.nic_id =
+                             machines_ > 0 ? 1 + rank % machines_ : 0;
+                         if (opens_at_start) process->open(options_);
+                         ranks_[rank] = process.get();
+                         this->transport = &transport;
+                         return process;
+                       }});
   }
 
   /// For the ranks that start from now on.

@@ -5,10 +5,13 @@
 #include <sys/resource.h>
 
 #include <filesystem>
+#include <mutex>
 #include <thread>
 
 #include "os/descriptor.h"
+#include "peers/witness_handshake.h"
 #include "sockets/socket_address.h"
+#include "support/eventually.h"
 
 namespace taketurns {
 namespace {
@@ -17,9 +20,11 @@ using namespace std::chrono_literals;
 using Sight = Witness::Sight;
 
 const Address kLoopback = Address::ipv4(0x7f000001, 0);
+const Key kKey = Key::generate();
 
-std::unique_ptr<Witness> make() {
-  return make_witness(kLoopback, {}, [] {});
+std::unique_ptr<Witness> make(const Key& key = kKey) {
+  return make_witness(
+      kLoopback, {}, [] {}, key);
 }
 
 bool comes_to(const Witness& witness, const Witness::Card& peer, Sight sight) {
@@ -32,16 +37,16 @@ TEST(Witness, SeesAnEndWhicheverSideDialled) {
     std::unique_ptr<Witness> ending = make();
     const std::unique_ptr<Witness> staying = make();
     const Witness::Card card = ending->card();
-    dialler_ends ? ending->watch(staying->card(), kLoopback) : staying->watch(card, kLoopback);
+    dialler_ends ? ending->watch({staying->card(), kLoopback}) : staying->watch({card, kLoopback});
     ASSERT_TRUE(comes_to(*staying, card, Sight::connected));
-    // A dialler that ends with the proof unread resets its connection, which shows nothing.
+    // A dialler that ends with a greeting unread resets its connection, which shows nothing.
     ASSERT_TRUE(comes_to(*ending, staying->card(), Sight::connected));
     ending->stop();  // Like a pause.
     std::this_thread::sleep_for(20ms);
     EXPECT_EQ(staying->sight_of(card), Sight::connected);
     ending.reset();
     EXPECT_TRUE(comes_to(*staying, card, Sight::ended));
-    staying->acquit(card, kLoopback);
+    staying->acquit({card, kLoopback});
     EXPECT_TRUE(comes_to(*staying, card, Sight::none));
   }
 }
@@ -52,7 +57,7 @@ TEST(Witness, AnEndComesWithEveryWarningWheneverTheConnectionWasMade) {
     const std::unique_ptr<Witness> staying = make();
     const Witness::Card card = ending->card();
     ending->warn(staying->card(), 0x1111'1111'1111'1111);
-    dialler_ends ? ending->watch(staying->card(), kLoopback) : staying->watch(card, kLoopback);
+    dialler_ends ? ending->watch({staying->card(), kLoopback}) : staying->watch({card, kLoopback});
     ASSERT_TRUE(comes_to(*staying, card, Sight::connected));
     ASSERT_TRUE(comes_to(*ending, staying->card(), Sight::connected));
     ending->warn(staying->card(), 0x2222'2222'2222'2222);
@@ -75,7 +80,7 @@ TEST(Witness, AnEndWithinTheHandshakeHidesNoWarning) {
     const std::unique_ptr<Witness> ending = make();
     cards.push_back(ending->card());
     if (trial % 4 < 2) ending->warn(staying->card(), 1);
-    trial % 2 == 0 ? ending->watch(staying->card(), kLoopback) : staying->watch(ending->card(), kLoopback);
+    trial % 2 == 0 ? ending->watch({staying->card(), kLoopback}) : staying->watch({ending->card(), kLoopback});
     std::this_thread::sleep_for(trial * 500ns);
     ending->stop();
     ending->warn(staying->card(), 1);
@@ -87,12 +92,11 @@ TEST(Witness, AnEndWithinTheHandshakeHidesNoWarning) {
 TEST(Witness, TakesNeitherARefusalNorAStrangerForItsPeer) {
   for (const int fault : {0, 1, 2}) {
     const std::unique_ptr<Witness> own = make();
-    std::unique_ptr<Witness> other = make();
+    std::unique_ptr<Witness> other = make(fault == 2 ? Key::generate() : kKey);
     Witness::Card card = other->card();
     if (fault == 0) other.reset();
     if (fault == 1) card.id += 2;
-    if (fault == 2) card.proof += 1;
-    own->watch(card, kLoopback);
+    own->watch({card, kLoopback});
     EXPECT_TRUE(comes_to(*own, card, Sight::none)) << fault;
     other.reset();
     std::this_thread::sleep_for(20ms);
@@ -103,10 +107,10 @@ TEST(Witness, TakesNeitherARefusalNorAStrangerForItsPeer) {
 TEST(Witness, DialsAgainAfterARefusal) {
   const std::unique_ptr<Witness> own = make();
   const std::unique_ptr<Witness> other = make();
-  own->watch(other->card(), Address::ipv4(0x7f000002, 0));
+  own->watch({other->card(), Address::ipv4(0x7f000002, 0)});
   ASSERT_TRUE(comes_to(*own, other->card(), Sight::none));
   std::this_thread::sleep_for(1100ms);
-  own->watch(other->card(), kLoopback);
+  own->watch({other->card(), kLoopback});
   EXPECT_TRUE(comes_to(*own, other->card(), Sight::connected));
 }
 
@@ -121,13 +125,13 @@ TEST(Witness, MakesRoomWithoutSeemingToEnd) {
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &before), 0);
   std::vector<std::unique_ptr<Witness>> crowd(32);
   for (auto& each : crowd) each = make();
-  needed->watch(own->card(), kLoopback);
+  needed->watch({own->card(), kLoopback});
   ASSERT_TRUE(comes_to(*own, needed->card(), Sight::connected));
   for (auto& each : crowd) {
-    each->watch(own->card(), kLoopback);
+    each->watch({own->card(), kLoopback});
     ASSERT_TRUE(comes_to(*each, own->card(), Sight::connected));
   }
-  other->watch_if_room(own->card(), kLoopback);
+  other->watch_if_room({own->card(), kLoopback});
   EXPECT_TRUE(comes_to(*other, own->card(), Sight::none));
   own->make_room([&] { return std::set{needed->card().id}; });
   for (auto& each : crowd) EXPECT_TRUE(comes_to(*each, own->card(), Sight::none));
@@ -156,10 +160,12 @@ TEST(Witness, ListensAndDialsWithinItsRange) {
   const PortRange range{25'900, 25'907};
   const std::set<uint16_t> inherited = tcp_ports();
   std::vector<std::unique_ptr<Witness>> all(4);
-  for (auto& each : all) each = make_witness(Address::ipv4(0x7f000001, range.first), range, [] {});
+  for (auto& each : all)
+    each = make_witness(
+        Address::ipv4(0x7f000001, range.first), range, [] {}, kKey);
   for (size_t one = 0; one < all.size(); ++one) {
     for (size_t other = 0; other < one; ++other) {
-      all[one]->watch(all[other]->card(), kLoopback);
+      all[one]->watch({all[other]->card(), kLoopback});
       EXPECT_TRUE(comes_to(*all[one], all[other]->card(), Sight::connected));
     }
   }
@@ -173,20 +179,24 @@ TEST(Witness, NeedsOnlyOnePortEvenIfBothDial) {
     std::array<std::unique_ptr<Witness>, 2> pair;
     for (const uint16_t side : {0, 1}) {
       const auto port = static_cast<uint16_t>(25'910 + side);
-      pair[side] = make_witness(Address::ipv4(0x7f000001, port), {port, port}, [] {});
+      pair[side] = make_witness(
+          Address::ipv4(0x7f000001, port), {port, port}, [] {}, kKey);
     }
     const Witness::Card card = pair[attempt % 2]->card();
-    for (const int side : {0, 1}) pair[side]->watch(pair[1 - side]->card(), kLoopback);
+    for (const int side : {0, 1}) pair[side]->watch({pair[1 - side]->card(), kLoopback});
     for (const int side : {0, 1}) ASSERT_TRUE(comes_to(*pair[side], pair[1 - side]->card(), Sight::connected));
     EXPECT_EQ(tcp_ports().size(), inherited.size() + 2);
     pair[attempt % 2].reset();
+    ASSERT_TRUE(comes_to(*pair[1 - attempt % 2], card, Sight::closed));
+    pair[1 - attempt % 2]->recheck({card, kLoopback});
     EXPECT_TRUE(comes_to(*pair[1 - attempt % 2], card, Sight::ended));
   }
 }
 
 TEST(Witness, DialsOnceAnOldConnectionHasLetGoOfItsOnlyPort) {
   const SocketAddress port(Address::ipv4(0x7f000001, 25'912));
-  const std::unique_ptr<Witness> own = make_witness(Address::ipv4(0x7f000001, 25'912), {25'912, 25'912}, [] {});
+  const std::unique_ptr<Witness> own = make_witness(
+      Address::ipv4(0x7f000001, 25'912), {25'912, 25'912}, [] {}, kKey);
   const std::unique_ptr<Witness> other = make();
   const SocketAddress listener(Address::ipv4(0x7f000001, static_cast<uint16_t>(other->card().port)));
   {
@@ -197,7 +207,7 @@ TEST(Witness, DialsOnceAnOldConnectionHasLetGoOfItsOnlyPort) {
     ASSERT_EQ(setsockopt(old.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once), 0);
     ASSERT_EQ(bind(old.get(), port.get(), port.length), 0);
     ASSERT_EQ(connect(old.get(), listener.get(), listener.length), 0);
-    own->watch(other->card(), kLoopback);
+    own->watch({other->card(), kLoopback});
     std::this_thread::sleep_for(200ms);
     ASSERT_EQ(own->sight_of(other->card()), Sight::connecting);  // A join waits for this,
     ASSERT_TRUE(comes_to(*own, other->card(), Sight::none));     // but not for as long as the dial is tried.
@@ -227,7 +237,7 @@ TEST(Witness, SeesAnEndSoonAfterACutIsMended) {
   std::unique_ptr<Witness> ending = make();
   const std::unique_ptr<Witness> staying = make();
   const Witness::Card card = ending->card();
-  ending->watch(staying->card(), kLoopback);
+  ending->watch({staying->card(), kLoopback});
   ASSERT_TRUE(comes_to(*ending, staying->card(), Sight::connected));
   ASSERT_TRUE(comes_to(*staying, card, Sight::connected));
   set_cut(staying->card().port, true);
@@ -240,11 +250,145 @@ TEST(Witness, SeesAnEndSoonAfterACutIsMended) {
   EXPECT_LT(std::chrono::steady_clock::now() - mended, 3s);
 }
 
+// Linux reports a reset once, to a write too, and the socket then reads as if it had been closed in order.
+TEST(Witness, TakesNoResetForAnEndThoughAWriteHasConsumedIt) {
+  std::mutex pause;
+  std::atomic<bool> has_changed = false;
+  const auto on_change = [&] {
+    has_changed = true;
+    const std::lock_guard lock(pause);
+  };
+  const std::unique_ptr<Witness> own = make_witness(kLoopback, {}, on_change, kKey);
+  std::unique_ptr<Witness> other = make();
+  const Witness::Card card = other->card();
+  {
+    const std::lock_guard lock(pause);
+    other->watch({own->card(), kLoopback});
+    ASSERT_TRUE(eventually([&] { return has_changed.load(); }));
+    ASSERT_TRUE(comes_to(*other, own->card(), Sight::connected));
+    const linger at_once{.l_onoff = 1, .l_linger = 0};
+    for (const int socket : tcp_sockets()) setsockopt(socket, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+    other.reset();
+    own->warn(card, 1);
+  }
+  EXPECT_TRUE(comes_to(*own, card, Sight::none));
+  EXPECT_FALSE(own->has_ended_without_warning(card, 2));
+}
+
+TEST(Witness, SignsForBothFamiliesOnOnePort) {
+  const Address ipv6 = Address::resolve("[::1]:0");
+  const Descriptor trial(socket(AF_INET6, SOCK_STREAM, 0));
+  if (bind(trial.get(), SocketAddress(ipv6).get(), sizeof(sockaddr_in6)) != 0) GTEST_SKIP() << "it needs IPv6";
+  for (const Address& host : {kLoopback, ipv6}) {
+    const std::unique_ptr<Witness> own = make();
+    std::unique_ptr<Witness> other = make_witness(
+        Address(), {}, [] {}, kKey);
+    const Witness::Card card = other->card();
+    own->watch({card, host});
+    ASSERT_TRUE(comes_to(*own, card, Sight::connected));
+    other.reset();
+    EXPECT_TRUE(eventually([&] { return own->has_ended_without_warning(card, 1); }));
+  }
+}
+
+Descriptor dial_plainly(uint64_t port) {
+  Descriptor result(socket(AF_INET, SOCK_STREAM, 0));
+  const SocketAddress address(kLoopback.with_port(static_cast<uint16_t>(port)));
+  EXPECT_EQ(connect(result.get(), address.get(), address.length), 0);
+  return result;
+}
+
+using Greeting = WitnessHandshake::Greeting;
+
+std::optional<Greeting> read_greeting(const Descriptor& socket) {
+  Greeting greeting;
+  if (recv(socket.get(), &greeting, sizeof greeting, MSG_WAITALL) != sizeof greeting) return std::nullopt;
+  return greeting;
+}
+
+void write_greeting(const Descriptor& socket, const Greeting& greeting) {
+  send(socket.get(), &greeting, sizeof greeting, MSG_NOSIGNAL);
+}
+
+/// Two witnesses that have connected through a box without the key.
+struct ProxiedWitness : testing::Test {
+  void SetUp() override {
+    ASSERT_EQ(bind(listener.get(), SocketAddress(kLoopback).get(), sizeof(sockaddr_in)), 0);
+    ASSERT_EQ(listen(listener.get(), 8), 0);
+    target = {{other->card().id, local_address(listener.get()).port}, kLoopback};
+    own->watch(target);
+    halves = {Descriptor(accept(listener.get(), nullptr, nullptr)), dial_plainly(other->card().port)};
+    for (size_t step = 0; step < recorded.size(); ++step)
+      write_greeting(halves[1 - step % 2], recorded[step] = read_greeting(halves[step % 2]).value());
+    ASSERT_TRUE(comes_to(*own, target.card, Sight::connected));
+  }
+
+  void close_and_recheck() {
+    halves = {};
+    ASSERT_TRUE(comes_to(*own, target.card, Sight::closed));
+    own->recheck(target);
+  }
+
+  void TearDown() override {
+    EXPECT_FALSE(own->has_ended_without_warning(target.card, 1));
+    EXPECT_FALSE(other->has_ended_without_warning(own->card(), 1));
+  }
+
+  const std::unique_ptr<Witness> own = make();
+  const std::unique_ptr<Witness> other = make();
+  Witness::Target target;
+  Descriptor listener{socket(AF_INET, SOCK_STREAM, 0)};
+  std::array<Descriptor, 2> halves;
+  std::array<Greeting, 4> recorded;
+};
+
+TEST_F(ProxiedWitness, TakesACloseForAnEndOnlyOnceANewDialHasFailed) {
+  close_and_recheck();
+  Descriptor second(accept(listener.get(), nullptr, nullptr));
+  std::this_thread::sleep_for(1500ms);  // A paused peer takes the dial, and says nothing.
+  EXPECT_EQ(own->sight_of(target.card), Sight::closed);
+  second = {};
+  EXPECT_TRUE(comes_to(*own, target.card, Sight::ended));
+}
+
+TEST_F(ProxiedWitness, DoesNotTakeTheEndOfTheProxyForThePeers) {
+  listener = {};
+  close_and_recheck();
+  EXPECT_TRUE(comes_to(*own, target.card, Sight::refused));
+}
+
+TEST_F(ProxiedWitness, BelievesNoRecordedGreetings) {
+  halves = {};
+  ASSERT_TRUE(comes_to(*other, own->card(), Sight::closed));
+  const Descriptor stranger = dial_plainly(other->card().port);
+  write_greeting(stranger, recorded[0]);
+  ASSERT_TRUE(read_greeting(stranger));
+  write_greeting(stranger, recorded[2]);
+  EXPECT_FALSE(read_greeting(stranger));
+  EXPECT_EQ(other->sight_of(own->card()), Sight::closed);
+}
+
+TEST_F(ProxiedWitness, KeepsFewConnectionsOfStrangersAndStillTakesAPeers) {
+  const size_t before = tcp_sockets().size();
+  std::vector<Descriptor> strangers(300);
+  for (size_t index = 0; index < strangers.size(); ++index) {
+    strangers[index] = dial_plainly(other->card().port);
+    if (index % 2 == 0) write_greeting(strangers[index], recorded[0]);
+  }
+  const Descriptor last = dial_plainly(other->card().port);
+  write_greeting(last, {});
+  EXPECT_FALSE(read_greeting(last));
+  EXPECT_TRUE(eventually([&] { return tcp_sockets().size() <= before + strangers.size() + 1 + 64; }));
+  const std::unique_ptr<Witness> peer = make();
+  peer->watch({other->card(), kLoopback});
+  EXPECT_TRUE(comes_to(*peer, other->card(), Sight::connected));
+}
+
 TEST(Witness, TakesAnotherPortIfItsOwnIsInUse) {
   const std::unique_ptr<Witness> first = make();
-  const std::unique_ptr<Witness> second =
-      make_witness(Address::ipv4(0x7f000001, static_cast<uint16_t>(first->card().port)), {}, [] {});
-  first->watch(second->card(), kLoopback);
+  const std::unique_ptr<Witness> second = make_witness(
+      Address::ipv4(0x7f000001, static_cast<uint16_t>(first->card().port)), {}, [] {}, kKey);
+  first->watch({second->card(), kLoopback});
   EXPECT_TRUE(comes_to(*first, second->card(), Sight::connected));
 }
 

@@ -1,4 +1,4 @@
-// Calls that end without waiting for an acknowledgement, in virtual time.
+// How calls end, so that a rank may vanish as soon as its own have succeeded.
 #include "collective/simulated_job.h"
 
 namespace taketurns::collective {
@@ -6,10 +6,8 @@ namespace {
 
 constexpr Duration kSilence = 3s;
 
-/// Its first calls have opened the lines.
 struct WarmJob : SimulatedJob {
-  explicit WarmJob(int size, bool tcp_passes = true)
-      : SimulatedJob(size, 1, {.timeout = kTimeout, .silence = kSilence}, tcp_passes) {
+  explicit WarmJob(int size) : SimulatedJob(size, 1, {.timeout = kTimeout, .silence = kSilence}) {
     for (int round = 0; round < 2; ++round) {
       all_reduce_except(-1, 10);
       pass(500ms);
@@ -24,41 +22,70 @@ struct WarmJob : SimulatedJob {
   }
 };
 
-TEST(LastWords, LetARankBeKilledThoughNoneOfItsTokensHasArrived) {
-  for (const int size : {2, 3, 4}) {
-    WarmJob job(size);
-    job.all_reduce_except(-1, 10);
-    job.is_cut = [&](int from, int) { return from == 1 && job.data[1] != pattern(1, 10); };
-    job.pass(1ms);
-    ASSERT_TRUE(job.has_succeeded(1)) << size;
-    job.kill_visibly(1);
-    job.pass(1s);
-    ASSERT_FALSE(job.outcomes[0].time);
-    job.repair();
-    job.pass(1ms);
-    job.expect_sums(10);
+// Its kernel delivers nothing afterwards, as when a container's network goes with the process.
+TEST(Exits, FailNobodyWhereverACutBeginsAndThoughTheHostVanishesToo) {
+  for (const int size : {2, 3, 4, 8}) {
+    for (const bool is_message : {false, true}) {
+      for (int packets = 0; packets < 4 * size; ++packets) {
+        SCOPED_TRACE(testing::Message() << size << " ranks, message " << is_message << ", packet " << packets);
+        WarmJob job(size);
+        int left = packets;
+        job.passes = [&](const sim::Datagram& datagram) { return datagram.from != 1 || left-- > 0; };
+        is_message ? job.send(10) : job.all_reduce_except(-1, 10);
+        job.pass(500ms);
+        if (!job.has_succeeded(1)) left = INT_MAX;
+        while (!job.outcomes[1].time) job.pass(10us);
+        job.hosts[1].kill();
+        job.pass(2 * kSilence);
+        for (int rank = 0; rank < size; ++rank) EXPECT_TRUE(job.has_succeeded(rank)) << job.error_of(rank);
+      }
+    }
   }
 }
 
-TEST(LastWords, AreAwaitedThoughOthersHaveReportedTheDeath) {
-  for (const bool is_repaired : {true, false}) {
-    WarmJob job(4);
-    job.is_cut = [](int from, int to) { return from == 1 && to == 0; };
+TEST(Exits, WaitUntilEveryTokenIsAcknowledged) {
+  WarmJob job(4);
+  job.is_cut = [](int from, int to) { return from == 1 && to == 0; };
+  job.barrier();
+  job.pass(1s);
+  EXPECT_FALSE(job.outcomes[1].time);
+  job.repair();
+  job.pass(100ms);
+  EXPECT_TRUE(job.has_succeeded(0) && job.has_succeeded(1));
+}
+
+TEST(Success, OfARankIsSharedThoughItThenAbortsTheGroup) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SimulatedJob job(seed % 2 == 0 ? 3 : 9, seed);
+    job.pass(500ms);
+    job.loss = 0.2;
     job.barrier();
-    job.pass(1ms);
-    ASSERT_TRUE(job.has_succeeded(1));
-    job.kill_visibly(1);
+    while (!job.outcomes[0].time) job.pass(10us);
+    job.abort(0, "its next step has failed");
     job.pass(2s);
-    ASSERT_EQ(job.process(0).deaths, std::set({1}));
-    ASSERT_FALSE(job.outcomes[0].time);
-    if (is_repaired) job.repair();
-    job.pass(kSilence - 1s);
-    EXPECT_TRUE(job.outcomes[0].time);
-    EXPECT_EQ(job.has_succeeded(0), is_repaired);
+    for (int rank = 0; rank < job.size(); ++rank) EXPECT_TRUE(job.has_succeeded(rank)) << seed << job.error_of(rank);
   }
 }
 
-TEST(LastWords, DoNotVouchForARankThatWasKilledInTheCall) {
+// Rank 2 is no neighbour of rank 0 on the ring, so only the tokens can tell it.
+TEST(ClosingBarrier, PassesOnNoRankIfALabelDiffers) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SimulatedJob job(4, seed);
+    job.pass(500ms);
+    job.loss = 0.2;
+    for (int rank = 0; rank < job.size(); ++rank) {
+      job.call(rank, [rank](const Planner& planner) {
+        Plan plan = planner.barrier();
+        plan.call.label = {rank == 0 ? 'a' : 'b'};
+        return plan;
+      });
+    }
+    job.pass(2s);
+    for (int rank = 0; rank < job.size(); ++rank) EXPECT_THAT(job.error_of(rank), HasSubstr("differ")) << seed;
+  }
+}
+
+TEST(Exits, DoNotVouchForARankThatWasKilledInTheCall) {
   WarmJob job(2);
   Numbers gathered(10);
   job.call(0, [&](const Planner& planner) { return planner.gather({}, {{}, bytes(gathered)}, 0); });
@@ -69,18 +96,7 @@ TEST(LastWords, DoNotVouchForARankThatWasKilledInTheCall) {
   job.expect_others_name(0, "at");
 }
 
-TEST(LastWords, GiveWayToAcknowledgementsWhereNoTcpPasses) {
-  WarmJob job(2, false);
-  job.is_cut = [](int from, int) { return from == 1; };
-  job.barrier();
-  job.pass(1s);
-  EXPECT_FALSE(job.outcomes[1].time);
-  job.repair();
-  job.pass(100ms);
-  EXPECT_TRUE(job.has_succeeded(0) && job.has_succeeded(1));
-}
-
-TEST(LastWords, TellWhichSendsARankHadReceivedBeforeItWent) {
+TEST(Exits, FailNoSendWhoseReceiveHadSucceeded) {
   constexpr int kSends = 200;
   for (const bool is_killed : {true, false}) {
     WarmJob job(3);
@@ -98,16 +114,13 @@ TEST(LastWords, TellWhichSendsARankHadReceivedBeforeItWent) {
       job.hosts[0].run([&, tag] { job.process(0).communicator->send({}, 1, tag, {}, completion(0, tag)); });
     job.pass(20ms);
     job.is_cut = [](int from, int to) { return from == 1 && to == 0; };
-    // More receives wait for their receipts than words have room for, unless a goodbye would end them all.
-    for (int tag = kSends - 1; tag >= 0; tag -= is_killed ? 2 : 5)
+    for (int tag = kSends - 1; tag >= 0; tag -= 2)
       job.hosts[1].run([&, tag] { job.process(1).communicator->receive({}, 0, tag, {}, completion(1, tag)); });
-    job.pass(20ms);
-    EXPECT_GE(succeeded[1].size(), kSends / 5);
+    job.after(1s, [&] { job.repair(); });
+    for (int step = 0; step < 20'000 && succeeded[1].size() < kSends / 2; ++step) job.pass(100us);
+    EXPECT_EQ(succeeded[1].size(), kSends / 2);
     is_killed ? job.kill_visibly(1) : job.close(1);
     job.pass(1800ms);
-    EXPECT_EQ(sends_ended, 0);
-    job.repair();
-    job.pass(1ms);
     EXPECT_EQ(sends_ended, kSends);
     EXPECT_EQ(succeeded[0], succeeded[1]);
   }
