@@ -8,8 +8,10 @@ namespace taketurns {
 namespace {
 
 // A cursor from queued() may have no digest yet. Using it as it is would wrongly report that the stream has diverged.
-Cursor start_of(std::string_view stream, const std::optional<Cursor>& given, const Cursor& saved) {
-  if (!given || *given == Cursor{saved.messages, saved.bytes, 0, saved.ended}) return saved;
+Cursor start_of(std::string_view stream, const std::optional<Cursor>& given, const CursorFile& file) {
+  if (!given) return file.saved().cursor;
+  const Cursor known = file.history().last_within(given->messages).value_or(Cursor{});
+  if (*given == Cursor{known.messages, known.bytes, 0, known.ended}) return known;
   if (given->digest != 0 || given->bytes == 0) return *given;
   throw Error(ErrorCode::invalid_argument,
               fmt::format("cannot open stream \"{}\": the cursor to resume from has no digest. Save one from "
@@ -24,6 +26,14 @@ bool leads_to(const CursorFile& file, const Cursor& place) {
   return place.issuer != 0 && place.issuer == file.saved().issuer;
 }
 
+// Format 2 had no issuers. Its receiver saved the end of each message that arrived, in a file of its own.
+bool arrivals_lead_to(std::string_view stream, const CursorFile& file, const Cursor& place, Disk* disk,
+                      Duration timeout) {
+  if (disk == nullptr || file.saved().issuer != 0 || file.saved().cursor == Cursor{}) return false;
+  const CursorFile arrivals(disk, CursorFile::name_for(stream, "arrivals"), nullptr, timeout);
+  return arrivals.history().has(file.saved().cursor) && arrivals.history().has(place);
+}
+
 // Only format 1 saved an epoch without an identity, which shows it even if no byte was acknowledged.
 bool has_only_a_crc(const SavedState& saved) {
   return saved.crc_bytes > 0 ? saved.crc_bytes == saved.cursor.bytes : saved.identity == 0 && saved.peer_epoch > 0;
@@ -31,9 +41,10 @@ bool has_only_a_crc(const SavedState& saved) {
 
 }  // namespace
 
-Resumption::Resumption(std::string_view stream, const std::optional<Cursor>& given, const CursorFile& file)
-    : start(start_of(stream, given, file.saved().cursor)),
-      is_linked(leads_to(file, start)),
+Resumption::Resumption(std::string_view stream, const std::optional<Cursor>& given, const CursorFile& file, Disk* disk,
+                       Duration read_timeout)
+    : start(start_of(stream, given, file)),
+      is_linked(leads_to(file, start) || arrivals_lead_to(stream, file, start, disk, read_timeout)),
       is_just_migrated(has_only_a_crc(file.saved())) {
   start.issuer = 0;
   if (start.digest >= kFingerprintLimit) {

@@ -6,8 +6,10 @@ namespace taketurns {
 
 /// Where an end of a stream starts, and what its state file knows about that place.
 struct Resumption {
-  /// `given` is StreamOptions::resume_from. Throws Error(invalid_argument) if it lacks its digest.
-  Resumption(std::string_view stream, const std::optional<Cursor>& given, const CursorFile& file);
+  /// `given` is StreamOptions::resume_from. Throws Error(invalid_argument) if it lacks its digest. A receiver
+  /// passes its `disk`, which may have a further file of an earlier release.
+  Resumption(std::string_view stream, const std::optional<Cursor>& given, const CursorFile& file, Disk* disk,
+             Duration read_timeout);
 
   Cursor start;
   /// The file's history is of the very bytes that lead to `start`. If not, the file may be a backup of another run.

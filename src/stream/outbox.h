@@ -38,6 +38,9 @@ class Outbox final : public SendStream, public StreamEnd {
   std::optional<Cursor> seek_request() const override;
   void seek(const Cursor& given) override;
 
+  /// Returns whether the applications have waited for each other for too long, and then times that wait afresh.
+  bool give_up_mutual_wait();
+
   bool urgent() const { return urgent_; }
   bool is_durable() const { return durable_; }
   /// Whether every other receiver than the one that it has met would refuse it.
@@ -140,6 +143,7 @@ class Outbox final : public SendStream, public StreamEnd {
   bool verify_position();
   void save_verified_commit();
   void check_replay(const Cursor& commit);
+  void check_replay_by_own_history();
   void follow_commit(const Cursor& committed);
   void follow_acknowledgement();
   void follow_hand_over(uint64_t messages);
@@ -228,6 +232,7 @@ class Outbox final : public SendStream, public StreamEnd {
   Time last_queued_at_;
   Time last_reached_;  // The receiver is known to have heard this end then.
   Time unread_since_;  // Messages have waited since then, and none has been handed over.
+  Time gave_up_waiting_at_ = context_.clock.awake();
   std::optional<Time> linger_until_;
 
   SenderWaits waits_{context_.waits, kStallAfter};

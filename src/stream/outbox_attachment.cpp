@@ -122,6 +122,7 @@ void Outbox::on_frame(const Status& status) {
   follow_credit(status.credit);
   follow_commit(status.committed);
   if (status.replayed && is_replaying()) check_replay(*status.replayed);
+  if (is_replaying() && !is_over()) check_replay_by_own_history();
   // Messages must be kept until their commit is saved, so while the receiver's disk is slow they free no queue space.
   if (!is_slow_save(receiver)) follow_hand_over(handed_over);
   watch_for_impasse(status, handed_over);

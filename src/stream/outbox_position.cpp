@@ -222,6 +222,13 @@ void Outbox::check_replay(const Cursor& commit) {
   on_saved();
 }
 
+// A receiver that has the bytes up to this end's saved cursor has those up to each earlier place of its history.
+void Outbox::check_replay_by_own_history() {
+  if (!receiver_has_saved_bytes_) return;
+  const uint64_t messages = std::min({queue_.base().messages, answer_.committed.messages, saved().messages});
+  if (const std::optional<Cursor> place = ledger_.history().last_within(messages)) check_replay(*place);
+}
+
 void Outbox::follow_commit(const Cursor& committed) {
   assert(has_answer());
   if (committed.messages <= answer_.committed.messages) return;

@@ -285,6 +285,33 @@ TEST_F(SavedPosition, IsNotTakenForACursorThatWasQueuedWithOtherBytes) {
   EXPECT_EQ(failure_of(a.open_sender(b, {.durable = true, .resume_from = place})), ErrorCode::diverged);
 }
 
+TEST_F(SavedPosition, VouchesForRepeatedStepsThatTheReceiverHasForgotten) {
+  deliver_all(kDurable);
+  const Cursor place = sink->stream->committed();
+  a.restart();
+  wipe(b);
+  b.open_sink({.durable = true, .resume_from = place});
+  sender = &a.open_sender(b, {.durable = true, .resume_from = Cursor{}});
+  for (const std::vector<std::byte>& message : messages) {
+    sender->send({message});
+    ASSERT_NE(bed.run_until([&] { return sender->acknowledged() == sender->queued(); }), kForever);
+  }
+}
+
+TEST_F(SavedPosition, GivesItsDigestToACursorThatWasReadBeforeItWasSent) {
+  deliver_all(kDurable);
+  sender->send({messages[2]});
+  const Cursor place = sender->queued();
+  ASSERT_EQ(place.digest, 0);
+  send_all(*sender);
+  bed.run_for(100ms);
+  a.restart();
+  sender = &a.open_sender(b, {.durable = true, .resume_from = place});
+  send_all(*sender);
+  sender->finish();
+  EXPECT_TRUE(finishes(*sender, *sink));
+}
+
 TEST_F(SavedPosition, KeepsOtherBytesFromAReceiverThatIsRepaired) {
   for (const size_t size : {size_t{100}, messages[2].size()}) {
     wipe(a);

@@ -243,5 +243,24 @@ INSTANTIATE_TEST_SUITE_P(Releases, UpgradeWithFingerprint,
                          testing::Values("4e64cbff-unfinished", "4e64cbff-finished", "9a5212b5-unfinished",
                                          "9a5212b5-finished"));
 
+/// The receiver had committed two messages, and its application had saved the end of the third.
+class UpgradeBeyondTheCommit : public Upgrade {};
+
+TEST_P(UpgradeBeyondTheCommit, KeepsTheCommitsOnlyIfItsArrivalsLeadToTheCursor) {
+  for (const bool is_of_another_run : {false, true}) {
+    for (Machine* machine : {&a, &b}) machine->host.kill(), machine->host.disk().replace({}), machine->restart();
+    restore_both();
+    restore(b, "arrivals");
+    const Cursor place{3, source.size(), end_after({}).digest ^ uint64_t{is_of_another_run}};
+    sink = &b.open_sink({.durable = true, .resume_from = place}, "file");
+    sender = &a.open_sender(b, {.durable = true, .resume_from = Cursor{}}, "file");
+    sender->send({ByteSpan(source).first(1000)});
+    bed.run_for(1s);
+    EXPECT_EQ(sender->acknowledged().messages, is_of_another_run ? 0 : 1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, UpgradeBeyondTheCommit, testing::Values("4e64cbff-uncommitted"));
+
 }  // namespace
 }  // namespace taketurns

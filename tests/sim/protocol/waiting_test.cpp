@@ -204,9 +204,18 @@ class FlushBetweenCommits : public Waits {
   Cursor received;
 };
 
-TEST_F(FlushBetweenCommits, FailsAtTheTimeoutAndSaysWhy) {
+TEST_F(FlushBetweenCommits, IsAcknowledgedByTheSendersOwnHistory) {
   hand_over_a_batch();
   commit();
+  rerun();
+  for (const std::vector<std::byte>& message : messages) EXPECT_TRUE(flushes(message));
+}
+
+TEST_F(FlushBetweenCommits, FailsAtTheTimeoutAndSaysWhyIfTheSenderHasLostItsHistory) {
+  hand_over_a_batch();
+  commit();
+  a.host.kill();
+  a.host.disk().replace({});
   rerun();
   EXPECT_FALSE(flushes(messages[0]));
   bed.run_for(2s);

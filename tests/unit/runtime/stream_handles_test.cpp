@@ -191,7 +191,7 @@ TEST_F(StreamHandles, ResumeFromWhatWasQueuedAtAFlush) {
   resume(without_digest);
   sender_->send(random_bytes(200), kPatient);
   receiver_->commit(expect_message(random_bytes(200)), kPatient);
-  EXPECT_THAT([&] { resume(without_digest); }, throws_error(ErrorCode::invalid_argument, "no digest"));
+  EXPECT_THAT([&] { resume({3, 400}); }, throws_error(ErrorCode::invalid_argument, "no digest"));
   EXPECT_NE(receiver_->status().state, StreamState::failed);
 }
 

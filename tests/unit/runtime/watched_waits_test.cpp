@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "endpoint_pair.h"
+#include "support/eventually.h"
 #include "support/known_fault.h"
 #include "taketurns/selector.h"
 
@@ -44,7 +45,7 @@ TEST_F(WatchedWaits, StallOnceTheReceiverAsksForMore) {
 
 TEST_F(EndpointPair, OpenBugARepeatingSenderThatOnlyWatchesAPlaceBetweenCommitsIsAborted) {
   const StreamOptions options{.durable = true, .timeout = 2s};
-  Receiver receiver = right_.open_receiver("steps", {{.durable = true}});
+  Receiver receiver = right_.open_receiver("steps", {{.durable = true, .accepts_new_peer = true}});
   const std::vector<std::byte> message(8);
   {
     Sender first = left_.open_sender(right_.address(), "steps", {{.durable = true}});
@@ -55,13 +56,13 @@ TEST_F(EndpointPair, OpenBugARepeatingSenderThatOnlyWatchesAPlaceBetweenCommitsI
   }
   SenderOptions repeating{options};
   repeating.resume_from = Cursor{};
-  Sender sender = left_.open_sender(right_.address(), "steps", repeating);
+  Endpoint without_state(options_for("empty"));
+  Sender sender = without_state.open_sender(right_.address(), "steps", repeating);
   sender.send(message, kPatient);
   Selector selector;
   selector.watch_acknowledged(sender, sender.queued(), 1);
   EXPECT_TRUE(selector.wait(0s).empty());
-  std::this_thread::sleep_for(2 * options.timeout);  // It computes the second message.
-  expect_known_fault(sender.status().error.has_value(), "the watch was taken for a flush");
+  expect_known_fault(eventually([&] { return sender.status().error.has_value(); }), "the watch was taken for a flush");
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""usage: write.py FOLDER COUNT
+"""usage: write.py FOLDER COUNT [COMMITTED]
 
 Continues the upgrade tests' stream in FOLDER to COUNT messages, the fourth of which is its end. Run it with an earlier
 release's Python module, to get state files that this release wrote.
@@ -21,4 +21,6 @@ with (
             sender.send(message)
         else:
             sender.start_finish()
-        receiver.commit(receiver.receive().end)
+        end = receiver.receive().end
+        if end.messages <= int(sys.argv[-1]):
+            receiver.commit(end)
