@@ -28,6 +28,13 @@ struct Wait {
   Duration rest{};  ///< If one wait is made of several calls: how long it goes on after this one's timeout.
 };
 
+/// A sender's call that has no deadline throws this, with ErrorCode::deadline, once the applications have waited for
+/// each other for the stream's timeout, and for at least 10 s. The stream lives on.
+class MutualWaitError : public Error {
+ public:
+  explicit MutualWaitError(const std::string& message) : Error(ErrorCode::deadline, message) {}
+};
+
 /// What Sender and Receiver share; see Stream. A blocking call on a failed stream throws the stream's error.
 class StreamHandle {
  public:

@@ -47,10 +47,14 @@ struct StreamHandle::State : std::enable_shared_from_this<State> {
     const auto tell_others = [](const State* state) { state->reactor->on_change(state->subject); };
     bool is_blocked = false;
     const auto blocked_attempt = [&](Access& access) {
-      if (std::exchange(is_blocked, false)) open().set_blocked(false);
+      const bool was_blocked = std::exchange(is_blocked, false);
+      if (was_blocked) open().set_blocked(false);
       std::unique_ptr<const State, decltype(tell_others)> ending(this);
+      const bool is_mutual = was_blocked && gives_up_mutual_wait(limit.wait);
+      if (is_mutual) access.make_last_attempt();
       if (attempt(access)) return true;
       access.require_may_wait();
+      if (is_mutual) throw MutualWaitError(describe(call) + " was given up. To wait longer, give the call a deadline");
       if (access.is_out_of_time()) throw cut_short(limit.wait, describe(call));
       open().set_blocked(is_blocked = true);
       std::ignore = ending.release();
@@ -60,6 +64,7 @@ struct StreamHandle::State : std::enable_shared_from_this<State> {
   }
 
   std::string describe(std::string_view call) const;
+  bool gives_up_mutual_wait(const Wait& wait) const;
 
   std::shared_ptr<SharedReactor> reactor;
   std::string name;

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "endpoint/stream_handle_state.h"
+#include "stream/outbox.h"
 
 namespace taketurns {
 namespace {
@@ -94,6 +95,12 @@ std::string State::describe(std::string_view call) const {
   }
   return fmt::format("{} on stream \"{}\" ({}, {}{}{})", call, name, to_string(status.state),
                      status.peer ? "peer " + to_string(*status.peer) : "no peer yet", cause.empty() ? "" : "; ", cause);
+}
+
+// Part of an endless wait has passed if it is made of several calls.
+bool State::gives_up_mutual_wait(const Wait& wait) const {
+  const bool is_endless = std::max(wait.timeout, wait.rest) >= kForever / 2;
+  return is_endless && std::holds_alternative<SendCalls>(calls) && open<Outbox>().give_up_mutual_wait();
 }
 
 StreamHandle& StreamHandle::operator=(StreamHandle&& other) noexcept {

@@ -49,6 +49,7 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
     void allow_wait_in_callback() { is_from_callback_ = false; }
     /// Whether this is the last attempt of a wait that has timed out or been cancelled.
     bool is_out_of_time() const { return is_out_of_time_; }
+    void make_last_attempt() { is_out_of_time_ = true; }
 
     bool has_changed() const { return purpose_ != read; }
     void will_change() { purpose_ = change; }

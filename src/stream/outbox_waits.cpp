@@ -2,6 +2,12 @@
 #include "stream/outbox.h"
 
 namespace taketurns {
+namespace {
+
+// A short timeout is for noticing a dead peer. Another thread or a timer still gets this long to end a mutual wait.
+constexpr Duration kMinMutualWait = std::chrono::seconds(10);
+
+}  // namespace
 
 // An application that flushes small messages will likely do so again, so the receiver is told only the first time.
 void Outbox::set_flushing(bool flushing) {
@@ -34,11 +40,19 @@ Impasse Outbox::impasse() const {
   return is_over() ? Impasse{} : waits_.impasse(context_.clock.awake());
 }
 
-// Another thread, a signal or a deadline may end any other wait of the applications for each other. So those only show.
+// Another thread, a signal or a deadline may end any other wait of the applications for each other. So those fail no
+// stream.
 Duration Outbox::hopeless_for(const Impasse& impasse) const {
   using Kind = Impasse::Kind;
   if (impasse.kind == Kind::sender_is_behind) return waits_.is_flushing() && !seek_request_ ? impasse.time : Duration{};
   return impasse.kind == Kind::all_are_sending && waits_.is_full_after_growing() ? impasse.time : Duration{};
+}
+
+bool Outbox::give_up_mutual_wait() {
+  const Time now = context_.clock.awake();
+  if (std::min(waits_.impasse(now).time, now - gave_up_waiting_at_) < std::max(timeout_, kMinMutualWait)) return false;
+  gave_up_waiting_at_ = now;
+  return true;
 }
 
 void Outbox::watch_for_impasse(const Status& status, uint64_t handed_over) {

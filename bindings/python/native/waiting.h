@@ -77,6 +77,8 @@ class Deadline {
       const Duration left = time_left();
       try {
         return without_gil([&] { return attempt(slice_of(left)); });
+      } catch (const MutualWaitError&) {
+        throw;
       } catch (const Error& error) {
         if (error.code() != ErrorCode::deadline) throw;
         if (left <= kSlice) throw with_whole_timeout(error, left);

@@ -119,6 +119,18 @@ TEST_F(SenderWaits, FinishOutlastsItsDeadlineUntilTheReceiverHasHeard) {
   EXPECT_TRUE(sender.finish(kPatient));
 }
 
+TEST_F(SenderWaits, FlushWithoutADeadlineGivesUpAMutualWaitAndSparesTheStream) {
+  receiver_ = right_.open_receiver("stream");
+  sender_ = left_.open_sender(address_, "stream", {{.timeout = 10s}});
+  sender_->send(message_, kPatient);
+  receiver_->receive(kPatient);
+  std::future<Message> second = std::async(std::launch::async, [&] { return receiver_->receive(kForever); });
+  EXPECT_THROW(sender_->flush(kForever), MutualWaitError);
+  sender_->send(message_, kPatient);
+  receiver_->commit(second.get().end, kPatient);
+  EXPECT_TRUE(sender_->flush(kForever));
+}
+
 TEST_F(SenderWaits, ReadyWatchIsNoFlush) {
   receiver_ = right_.open_receiver("stream", {{.durable = true}});
   sender_ = left_.open_sender(address_, "stream", {{.durable = true}});
