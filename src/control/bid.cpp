@@ -8,19 +8,14 @@ namespace taketurns {
 Bid::Bid(const FlowSetup& setup)
     : params_(setup.params), is_flat_(setup.policy == Policy::fair), burst_weight_(params_, setup.trunks()) {}
 
-void Bid::on_resume(bool has_computed) {
-  opening_.end();
-  is_opening_ = has_computed;
-}
-
 void Bid::on_sample(const FlowSample& flow, const FlowGauge& gauge, Rate unit) {
   if (!moves(flow)) {
     weight_ = params_.flat_weight;
     floor_ = params_.flat_floor * weight_;
+    opening_.end();
   } else {
     follow_burst(flow, gauge, unit);
   }
-  is_opening_ = false;
   weight_ *= flow.bid_part;
   floor_ *= flow.bid_part;
 }
@@ -48,7 +43,6 @@ void Bid::follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit
   floor_ = burst_weight_.floor(std::max(0.0, position.age - due * excused_ / size), own, patience);
   excused_ += gauge.elapsed() * std::max(0.0, 1 - params_.crowd_weight * burst_weight_.path() * (unit / due));
 
-  if (is_opening_) opening_.begin(burst, flow.backlog);
   if (const std::optional<BurstProgress> opening = opening_.follow(burst, flow.backlog)) {
     const double age = due * opening->age / opening->size;
     floor_ = std::max(floor_, params_.opening_floor * burst_weight_.floor(age, opening->fraction()));

@@ -11,7 +11,7 @@ class Bid {
  public:
   explicit Bid(const FlowSetup& setup);
 
-  void on_resume(bool has_computed);
+  void on_resume(bool has_computed) { opening_.on_resume(has_computed); }
   void on_burst(Time now, const FlowGauge& gauge) {
     burst_weight_.on_burst(now, gauge.is_fast() ? params_.pause_bonus : 0);
     excused_ = {};
@@ -33,7 +33,6 @@ class Bid {
   BurstWeight burst_weight_;
   Opening opening_;
   Seconds excused_{};  // The part of the burst's age that does not raise its floor.
-  bool is_opening_ = false;
   double weight_ = 1;
   double floor_ = 0;
 };

@@ -44,7 +44,11 @@ bool BurstLearner::on_queued(Time now, Bytes size) {
     burst_start_ = position_;
     overlap_.on_burst(period_ ? period_->size : Bytes(), now);
   }
+  if (begins || (pause >= kMinPause && is_long(pause))) runs_.begin();
+  runs_.on_queued(size);
+  short_run_ = runs_.number_if_within(expected_size().value_or(Bytes()) * 0.5);
   position_ += size;
+  if (overlap_.computes_through(queued())) short_run_.reset();
   return begins;
 }
 

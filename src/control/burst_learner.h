@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "control/overlap.h"
+#include "control/runs.h"
 
 namespace taketurns {
 
@@ -29,6 +30,8 @@ class BurstLearner {
 
   /// The forecast of the present burst's whole size. There is none during the first burst.
   std::optional<Bytes> expected_size() const;
+  /// The number of the present run, for as long as it may turn out to be at most half of that size.
+  std::optional<uint64_t> short_run() const { return short_run_; }
   const Overlap& overlap() const { return overlap_; }
 
  private:
@@ -59,6 +62,8 @@ class BurstLearner {
   std::deque<Pause> pauses_;
   std::optional<Period> period_;
   Overlap overlap_;
+  Runs runs_;
+  std::optional<uint64_t> short_run_;
   std::optional<Time> idle_since_;
   Bytes position_;
   Bytes burst_start_;

@@ -18,7 +18,8 @@ struct Jitter {
 
 struct Iteration {
   Duration time{};
-  Duration blocked{};  ///< The part of that time for which the rank did not compute.
+  Duration blocked{};     ///< The part of that time for which the rank did not compute.
+  Duration first_wait{};  ///< The part of that up to the end of its first Wait.
 };
 
 /// Runs a program again and again, and tells the transport no more about it than a Group would.
@@ -66,6 +67,7 @@ class Rank {
   void begin_iteration() {
     began_ = transport_.now();
     computed_ = {};
+    first_wait_.reset();
     next_step_ = 0;
     speed_ = std::max(0.0, 1 + setup_.jitter.iteration * setup_.job_random.gaussian());
   }
@@ -85,7 +87,7 @@ class Rank {
       if (is_computing_) return;
       if (next_step_ == program.size()) {
         const Duration time = transport_.now() - began_;
-        iterations_.push_back({time, time - computed_});
+        iterations_.push_back({time, time - computed_, first_wait_.value_or(Duration{})});
         begin_iteration();
       }
       if (!std::visit([this](const auto& step) { return run(step); }, program[next_step_])) return;
@@ -107,7 +109,11 @@ class Rank {
     return true;
   }
 
-  bool run(const Wait& step) const { return collectives_.size() <= step.pending; }
+  bool run(const Wait& step) {
+    if (collectives_.size() > step.pending) return false;
+    if (!first_wait_) first_wait_ = transport_.now() - began_ - computed_;
+    return true;
+  }
 
   bool run(const Send& step) {
     dynamic_cast<Core&>(transport_).suggest_burst(step.size);
@@ -158,6 +164,7 @@ class Rank {
 
   Time began_;
   Duration computed_{};
+  std::optional<Duration> first_wait_;
   double speed_ = 1;
   std::vector<Iteration> iterations_;
 };

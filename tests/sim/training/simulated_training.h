@@ -26,7 +26,7 @@ struct Cluster {
 using Waits = std::vector<std::vector<double>>;
 
 /// Every job keeps running until the slowest has done its iterations. Without `shared`, each has a link of its own.
-inline Waits play(const Cluster& cluster, bool shared) {
+inline Waits play(const Cluster& cluster, bool shared, Duration Iteration::*wait = &Iteration::blocked) {
   using namespace std::chrono_literals;
   const Random random(cluster.seed);
   const std::unique_ptr<Crypto> crypto = sim::make_hollow_crypto(random.branch("crypto"));
@@ -78,7 +78,7 @@ inline Waits play(const Cluster& cluster, bool shared) {
   for (const auto& [job, rank] : ranks) {
     const auto size = static_cast<double>(cluster.jobs[job].ranks.size());
     for (int index = 0; index < cluster.iterations; ++index)
-      waits[job][index] += 1e3 * to_seconds(rank->iterations()[index].blocked) / size;
+      waits[job][index] += 1e3 * to_seconds(rank->iterations()[index].*wait) / size;
   }
   return waits;
 }

@@ -117,5 +117,28 @@ TEST_P(SmallCollectives, LetANeighbourKeepItsBound) {
 
 INSTANTIATE_TEST_SUITE_P(Training, SmallCollectives, testing::ValuesIn(crowds()), testing::PrintToStringParamName());
 
+// The learner takes all the sums for one burst, and the small one is queued in several steps.
+TEST(SumsInTurn, TheSmallOneKeepsItsBoundBesideABusyNeighbour) {
+  constexpr size_t kIterationsToLearn = 2;
+  std::vector<double> is_late;
+  const Bytes small = megabytes(0.3);
+  const Job neighbour{std::vector(2, Program{all_gather(megabytes(0.8)), Wait{}})};
+  for (const std::vector<double>& later : {std::vector{2.0}, {0.1, 4.0}}) {
+    Program sums{Compute{200ms}, all_reduce(small), Wait{}};
+    for (const double size : later) sums.insert(sums.end(), {Compute{200ms}, all_reduce(megabytes(size)), Wait{}});
+    Cluster cluster{.jobs = {{std::vector(2, sums)}, neighbour}, .link = gbit(0.06), .iterations = 12};
+    cluster.jitter.step = 0.001;
+    cluster.settings.mtu = Bytes(1500);
+    const double bound = 1e3 * (1.5 * to_seconds(small * 2 / cluster.link) + to_seconds(cluster.buffer));
+    for (const uint64_t seed : seeds(5)) {
+      cluster.seed = seed;
+      const std::vector<double> waits = play(cluster, /*shared=*/true, &Iteration::first_wait).front();
+      for (const double wait : std::span(waits).subspan(kIterationsToLearn)) is_late.push_back(wait > bound ? 1 : 0);
+    }
+  }
+  EXPECT_LT(mean(is_late), 0.1);
+  expect_known_fault(mean(is_late) > 0, fmt::format("{:.0f}% of the small sums are late", 100 * mean(is_late)));
+}
+
 }  // namespace
 }  // namespace taketurns::training
