@@ -38,6 +38,8 @@ constexpr Seconds kRoomyBuffer = 110us;
 constexpr Seconds kGrainOfInterrupts = 35us;
 // In batches. It is less than a half, since `trailing` has allowed for some of it.
 constexpr double kLeastSplitWait = 0.25;
+// This outlasts the sending of a usual iteration, in which the flows of a collective end one by one.
+constexpr Seconds kBusyFlowsMemory = 1s;
 
 }  // namespace
 
@@ -74,18 +76,21 @@ void FlowGauge::on_sample(const FlowSample& flow, bool is_disturbed, bool is_bid
   if (!flow.is_active) return;
 
   packet_ = flow.packet;
-  most_busy_flows_ = std::max(most_busy_flows_, flow.busy_flows);
+  count_busy_flows(flow.busy_flows);
   if (is_fast()) peak_.on_grain(std::max<Seconds>(flow.grain, kGrainOfInterrupts));
   peak_.on_sample(last_sent_, flow.now, trip, packet_ * 4, is_bidding && queue_ > most_noise_);
   // The flows of one endpoint reach unlike rates, and would then disagree on their burst's length.
   if (most_busy_flows_ == 1) peak_.restore_guess(params_.max_guess);
   // Bunched acks do not shorten this.
   if (is_long_) peak_.on_train(last_sent_, last_sent_ + to_duration(queue_), packet_ * 4);
+  noise_.age(elapsed_);
   // Packets that were sent into a falling queue arrive together too.
   if (!is_disturbed) noise_.on_sample(path, peak_.recent(), link_time(path, std::min(packet_, path.batch)));
   // Where a round trip is short or holds few packets, the queue itself changes from one sample to the next.
   if (path.min_round_trip > params_.long_trip / 4 + kFewPackets * link_time(path, packet_)) {
     path_jitter_.on_sample(queue_, path.min_round_trip);
+  } else {
+    path_jitter_ = {};  // A flow that began behind a queue took its path for long, and the queue's moves for bends.
   }
   follow_noise(flow);
 
@@ -98,12 +103,19 @@ void FlowGauge::on_sample(const FlowSample& flow, bool is_disturbed, bool is_bid
   if (lasting_queue > sure_queue) queue_seen_ = flow.now;
   const Seconds high_queue = params_.near_full * buffer();
   if (lasting_queue > std::max(sure_queue, high_queue)) high_queue_seen_ = flow.now;
+  if (lasting_queue > params_.knee * buffer()) buffer_.on_held_back(elapsed_);
   buffer_.on_queue(lasting_queue, trips_, is_fast());
 
   const Seconds rest = trip - queue_;
   rest_ = std::exchange(is_resuming_, false) ? std::max(rest_, rest)
                                              : rest_ + trips_ * (std::clamp(rest, kMinTime, 2 * rest_) - rest_);
   rest_ = std::max(rest_, least_rest());
+}
+
+// After one all-to-all, a flow that then has its NIC to itself must not take its host for many times as fast for good.
+void FlowGauge::count_busy_flows(int count) {
+  among_fewer_ = 2 * count > most_busy_flows_ ? Seconds{} : among_fewer_ + elapsed_;
+  most_busy_flows_ = among_fewer_ > kBusyFlowsMemory ? count : std::max(most_busy_flows_, count);
 }
 
 Seconds FlowGauge::path_noise(const PathEstimate& path) const {

@@ -77,6 +77,7 @@ class FlowGauge {
 
   Seconds path_noise(const PathEstimate& path) const;
   Seconds fast_noise() const;
+  void count_busy_flows(int count);
   void follow_noise(const FlowSample& flow);
   Seconds wait_without_queue(const FlowSample& flow) const;
   Seconds link_time(const PathEstimate& path, Bytes size) const;
@@ -88,6 +89,7 @@ class FlowGauge {
   PathBuffer buffer_;
   Bytes packet_;
   int most_busy_flows_ = 1;
+  Seconds among_fewer_{};     // For how long the flow has sent among at most half as many.
   double transfer_part_ = 1;  // Below 1 for a split flow.
   bool has_computed_ = false;
   bool is_long_ = false;

@@ -12,6 +12,8 @@ constexpr int kOverflowsRemembered = 32;
 // An estimate is wrong if the queue has been above this part of it for so many round trips, with no loss.
 constexpr double kNearlyFull = 0.75;
 constexpr int kTripsToRefute = 128;
+// It also keeps the queue from growing that far. So it is doubted once it has done so for this long, with no loss.
+constexpr Seconds kTimeToDoubt{1};
 // A packet that was only late has arrived within this many round trips.
 constexpr int kTripsToConfirm = 8;
 // A buffer is never taken for less than these, since a bad cable also loses packets behind a short queue.
@@ -25,9 +27,18 @@ void PathBuffer::on_queue(Seconds queue, double trips, bool is_fast) {
   trips_since_loss_ += trips;
   peak_queue_ = std::max(queue, peak_queue_ * (1 - trips / (is_fast ? kFastTripsRemembered : kTripsRemembered)));
   if (queue > kNearlyFull * buffer_) trips_nearly_full_ += trips * (queue / buffer_);
-  if (trips_nearly_full_ < kTripsToRefute) return;
+  if (trips_nearly_full_ >= kTripsToRefute) grow_beyond(std::max(buffer_, queue));
+}
+
+void PathBuffer::on_held_back(Seconds elapsed) {
+  held_back_for_ += elapsed;
+  if (held_back_for_ >= kTimeToDoubt) grow_beyond(buffer_);
+}
+
+void PathBuffer::grow_beyond(Seconds length) {
   trips_nearly_full_ = 0;
-  buffer_ = std::min(2 * std::max(buffer_, queue), budget_);
+  held_back_for_ = {};
+  buffer_ = std::min(2 * length, budget_);
   overflows_ = 0;
 }
 
@@ -47,6 +58,7 @@ void PathBuffer::on_spurious_loss() {
 
 void PathBuffer::on_overflow(Rate rate) {
   trips_nearly_full_ = 0;
+  held_back_for_ = {};
   overflows_ = std::min(overflows_ + 1, kOverflowsRemembered);
   const Seconds least = std::clamp<Seconds>(kMinSize / rate, kMinBuffer, 10 * kMinBuffer);
   buffer_ += (std::min(std::max(peak_queue_, least), budget_) - buffer_) / overflows_;

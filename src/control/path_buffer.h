@@ -16,6 +16,8 @@ class PathBuffer {
 
   /// `queue` has lasted for two samples, and stands for this many round trips.
   void on_queue(Seconds queue, double trips, bool is_fast = false);
+  /// For this long, the flow has asked for a shorter queue than it would in a larger buffer.
+  void on_held_back(Seconds elapsed);
   /// Call this for each lost packet, before on_overflow().
   void on_lost();
   /// Once all the recent losses have proved spurious, their overflows are forgotten.
@@ -24,10 +26,13 @@ class PathBuffer {
   void on_overflow(Rate rate);
 
  private:
+  void grow_beyond(Seconds length);
+
   const Seconds budget_;
   Seconds buffer_;
   Seconds peak_queue_{};
-  double trips_nearly_full_ = 0;  // Since the last overflow.
+  double trips_nearly_full_ = 0;  // These two count from the last overflow.
+  Seconds held_back_for_{};
   int overflows_ = 0;
   double trips_since_loss_ = 0;
   int64_t doubtful_losses_ = 0;

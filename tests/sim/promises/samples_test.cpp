@@ -41,9 +41,9 @@ Sample untuned(const std::string& name, double max_part_over = 0) {
   return {name, [name](uint64_t seed) { return reproducer(name, {.seed = seed, .untuned = true}); }, 5, max_part_over};
 }
 
-Scenario own_scenario(std::string_view name, uint64_t seed) {
+Scenario own_scenario(std::string_view name, uint64_t seed, bool untuned = false) {
   return load_scenario(fmt::format("{}/tests/sim/promises/scenarios/{}.toml", TAKETURNS_SOURCE_DIR, name),
-                       {.seed = seed});
+                       {.seed = seed, .untuned = untuned});
 }
 
 Scenario busy_trunks(uint64_t seed) { return own_scenario("long-job-on-three-busy-trunks", seed); }
@@ -51,6 +51,8 @@ Scenario loaded_chain(uint64_t seed) { return own_scenario("loaded-chain", seed)
 Scenario shallow_chain(uint64_t seed) { return own_scenario("cluster-on-a-shallow-chain", seed); }
 Scenario shallow_tree(uint64_t seed) { return own_scenario("cluster-on-a-shallow-tree", seed); }
 Scenario tcp_on_two_trunks(uint64_t seed) { return own_scenario("tcp-on-two-trunks", seed); }
+Scenario early_queue(uint64_t seed) { return own_scenario("jobs-that-start-behind-a-queue", seed, true); }
+Scenario long_beside_short(uint64_t seed) { return own_scenario("long-bursts-beside-a-ring", seed, true); }
 Scenario fast_nics_beside_tcp(uint64_t seed) { return own_scenario("fast-nics-beside-tcp", seed); }
 
 // The audit excuses all bursts on a link that loses this much.
@@ -71,7 +73,9 @@ std::vector<Sample> samples() {
       {"fast-nics-beside-tcp", fast_nics_beside_tcp, 20, 0.12},
       {"jobs-on-a-chain", random_jobs_on_a_chain, 20, 0.006},
       {"jobs-on-a-link", random_jobs_on_a_link, 60, 0.005},
+      {"jobs-that-start-behind-a-queue", early_queue, 5, 0.03},
       {"loaded-chain", loaded_chain, 8},
+      {"long-bursts-beside-a-ring", long_beside_short, 5},
       {"long-job-on-three-busy-trunks", busy_trunks, 5, 0.02},
       tuned("cubic-on-a-shallow-buffer-starves-a-job", 0.3),
       tuned("default-settings-take-a-neighbours-share"),

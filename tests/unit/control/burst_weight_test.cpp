@@ -59,6 +59,11 @@ TEST(BurstWeight, OfAnOverdueBurstIsNearAFairFlowsWhateverItsSize) {
   }
 }
 
+TEST(BurstWeight, GivesALongBurstNoHigherFloorForHavingWaited) {
+  const BurstWeight weight(kParams);
+  for (const double age : {0.5, 1.0, 2.0, 4.0}) EXPECT_LE(weight.floor(age, 0.1, 1), weight.floor(age, 0.1));
+}
+
 TEST(BurstWeight, NeverPassesItsLimit) {
   EXPECT_LT(weight_at({.solo_time = 1us, .done = 1, .age = 1e6}), kParams.max_weight);
 }

@@ -31,6 +31,20 @@ TEST_F(LearnedBuffer, StaysIfOneOfTheLossesWasReal) {
   EXPECT_NEAR(buffer_.length() / 60us, 1, 1e-6);
 }
 
+TEST_F(LearnedBuffer, RecoversFromAStrayLossThoughItKeepsTheQueueShort) {
+  lose_behind(200us, 1);
+  for (int step = 0; step < 100; ++step) buffer_.on_held_back(100ms);
+  EXPECT_EQ(buffer_.length(), Seconds(10ms));
+}
+
+TEST_F(LearnedBuffer, StaysWhileItOverflowsNowAndThen) {
+  for (int step = 0; step < 100; ++step) {
+    lose_behind(200us, 1);
+    buffer_.on_held_back(100ms);
+    EXPECT_NEAR(buffer_.length() / 200us, 1, 1e-6);
+  }
+}
+
 TEST_F(LearnedBuffer, KeepsAnEarlierOverflow) {
   lose_behind(200us, 1);
   lose_behind(60us, 1);

@@ -129,6 +129,37 @@ TEST_F(Peak, FindsASlowerPathThoughTheFlowNeverPauses) {
   EXPECT_NEAR(peak.alone() / kGigabit, 1, 0.01);
 }
 
+TEST_F(Peak, ForgetsTheRateOfALinkThatHasBecomeSlower) {
+  PeakRate peak(params_, kGigabit * 400, false);
+  carry(peak, kGigabit * 10, 100);
+  for (int burst = 0; burst < 60; ++burst) carry(peak, kGigabit, 100, Share::rising);
+  EXPECT_LE(peak.alone(), kGigabit * 1.5);
+  carry(peak, kGigabit * 10, 100);
+  EXPECT_NEAR(peak.alone() / kGigabit, 10, 0.1);
+}
+
+TEST_F(Peak, ForgetsAStatedRateThatItNeverNearsThoughItNeverHasTheLink) {
+  PeakRate peak(params_, kGigabit * 10, true);
+  for (int burst = 0; burst < 40; ++burst) carry(peak, kGigabit, 100, Share::rising);
+  for (int drain = 0; drain < 10; ++drain) peak.doubt_guess(params_.max_guess);
+  peak.restore_guess(params_.max_guess);
+  EXPECT_LE(peak.alone(), kGigabit * 1.5);
+}
+
+TEST_F(Peak, IsKeptWhileALongBurstWaitsForItsTurn) {
+  PeakRate peak(params_, kGigabit * 400, false);
+  carry(peak, kGigabit, 100);
+  carry(peak, kGigabit / 20, 5000, Share::rising);
+  EXPECT_NEAR(peak.alone() / kGigabit, 1, 0.01);
+}
+
+TEST_F(Peak, DoesNotTakeALevelShareForTheLinkWhileItsWeightIsLevelToo) {
+  PeakRate peak(params_, kGigabit, true);
+  peak.on_weight(1);
+  carry(peak, kGigabit / 2, 500);
+  EXPECT_EQ(peak.alone(), kGigabit);
+}
+
 TEST_F(Peak, KeepsOnlyAFewTimesItsShareOnceItsGuessIsInDoubt) {
   PeakRate peak(params_, kGigabit * 100, true);
   carry(peak, kGigabit, 40, Share::rising);
