@@ -19,6 +19,7 @@ class SharedBursts {
   void on_acknowledged(BurstPart& part, Bytes size, Time now) { locked()->on_acknowledged(part, size, latest(now)); }
   void on_discarded(BurstPart& part, Bytes size, Time now) { locked()->on_discarded(part, size, latest(now)); }
   void on_resumed(BurstPart& part, Bytes size, Time now) { locked()->on_resumed(part, size, latest(now)); }
+  void on_arrival(Time now) { locked()->on_arrival(latest(now)); }
   void on_path_alive(Time now) { locked()->on_path_alive(latest(now)); }
   void on_round_trip(Duration time) { locked()->on_round_trip(time); }
   void on_report(const void* source, const ProgressReport& report, Time now) {

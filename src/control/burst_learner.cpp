@@ -53,7 +53,9 @@ bool BurstLearner::on_queued(Time now, Bytes size) {
 }
 
 void BurstLearner::on_drained(Time now) {
-  if (!idle_since_) idle_since_ = now;
+  if (idle_since_) return;
+  idle_since_ = silent_since_ = now;
+  silence_ = {};
 }
 
 std::optional<Bytes> BurstLearner::expected_size() const {
@@ -63,8 +65,9 @@ std::optional<Bytes> BurstLearner::expected_size() const {
 
 bool BurstLearner::ends_burst(Duration pause, Time now) {
   remember(pause);
+  const Duration silence = std::max(silence_, now - silent_since_);
   // A backward pass may hold a longer pause than the forward pass. But a burst ends where the job waits.
-  if (period_ && overlap_.on_pause(queued(), pause, now)) {
+  if (period_ && overlap_.on_pause(queued(), pause, silence < kMinPause ? pause : silence, now)) {
     period_->pause = pause;
     period_->is_fixed = true;
     return true;

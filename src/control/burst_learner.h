@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "control/overlap.h"
 #include "control/runs.h"
@@ -25,6 +26,8 @@ class BurstLearner {
   bool on_queued(Time now, Bytes size);
   /// All that was queued has been delivered. The burst may yet go on.
   void on_drained(Time now);
+  /// A peer's data has arrived, for which the job may have been waiting.
+  void on_arrival(Time now) { silence_ = std::max(silence_, now - std::exchange(silent_since_, now)); }
   /// Bytes that were queued earlier are being sent again, so the time since on_drained() was no pause of the job's.
   void on_resumed() { idle_since_.reset(); }
 
@@ -65,6 +68,8 @@ class BurstLearner {
   Runs runs_;
   std::optional<uint64_t> short_run_;
   std::optional<Time> idle_since_;
+  Time silent_since_;
+  Duration silence_{};  // The longest part of the present pause in which nothing has arrived.
   Bytes position_;
   Bytes burst_start_;
   Bytes last_size_;

@@ -120,7 +120,6 @@ INSTANTIATE_TEST_SUITE_P(Training, SmallCollectives, testing::ValuesIn(crowds())
 // The learner takes all the sums for one burst, and the small one is queued in several steps.
 TEST(SumsInTurn, TheSmallOneKeepsItsBoundBesideABusyNeighbour) {
   constexpr size_t kIterationsToLearn = 2;
-  std::vector<double> is_late;
   const Bytes small = megabytes(0.3);
   const Job neighbour{std::vector(2, Program{all_gather(megabytes(0.8)), Wait{}})};
   for (const std::vector<double>& later : {std::vector{2.0}, {0.1, 4.0}}) {
@@ -133,11 +132,10 @@ TEST(SumsInTurn, TheSmallOneKeepsItsBoundBesideABusyNeighbour) {
     for (const uint64_t seed : seeds(5)) {
       cluster.seed = seed;
       const std::vector<double> waits = play(cluster, /*shared=*/true, &Iteration::first_wait).front();
-      for (const double wait : std::span(waits).subspan(kIterationsToLearn)) is_late.push_back(wait > bound ? 1 : 0);
+      EXPECT_LT(std::ranges::max(std::span(waits).subspan(kIterationsToLearn)), bound)
+          << "seed " << seed << ": " << testing::PrintToString(waits);
     }
   }
-  EXPECT_LT(mean(is_late), 0.1);
-  expect_known_fault(mean(is_late) > 0, fmt::format("{:.0f}% of the small sums are late", 100 * mean(is_late)));
 }
 
 }  // namespace
