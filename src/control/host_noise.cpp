@@ -8,7 +8,7 @@ namespace {
 
 // This keeps the mean from decaying into denormal numbers, which some processors are slow with.
 constexpr Seconds kMinHold{1e-12};
-// A flow that waits for its turn has no samples meanwhile, and must keep its mean.
+// A flow that waits for its turn, or whose host is very busy, has few samples that count, and must keep its mean.
 constexpr Seconds kMaxAge{0.5};
 
 }  // namespace
@@ -24,12 +24,12 @@ void HostNoise::on_sample(const PathEstimate& path, Rate peak, Seconds link_time
   if (batch_time > std::max(kLongBatch * link_time, mean_hold_)) return;
   gain_ = std::max(params_.noise_gain, gain_ / (1 + gain_));  // The first samples are averaged equally.
   mean_hold_ += gain_ * (std::max<Seconds>(first_delay_ - path.queueing, kMinHold) - mean_hold_);
-  mean_age_ *= 1 - gain_;
+  age_ = {};
 }
 
 void HostNoise::age(Seconds elapsed) {
-  mean_age_ += elapsed;
-  if (mean_age_ > kMaxAge) mean_hold_ = std::max(mean_hold_ * (kMaxAge / std::exchange(mean_age_, kMaxAge)), kMinHold);
+  age_ += elapsed;
+  if (age_ > kMaxAge) mean_hold_ = std::max(mean_hold_ * (kMaxAge / std::exchange(age_, kMaxAge)), kMinHold);
 }
 
 }  // namespace taketurns
