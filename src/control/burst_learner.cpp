@@ -67,7 +67,7 @@ bool BurstLearner::ends_burst(Duration pause, Time now) {
   remember(pause);
   const Duration silence = std::max(silence_, now - silent_since_);
   // A backward pass may hold a longer pause than the forward pass. But a burst ends where the job waits.
-  if (period_ && overlap_.on_pause(queued(), pause, silence < kMinPause ? pause : silence, now)) {
+  if (period_ && overlap_.on_pause(queued(), pause, silence, now)) {
     period_->pause = pause;
     period_->is_fixed = true;
     return true;
