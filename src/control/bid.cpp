@@ -44,7 +44,8 @@ void Bid::follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit
   excused_ += gauge.elapsed() * std::max(0.0, 1 - params_.crowd_weight * burst_weight_.path() * (unit / due));
 
   if (const std::optional<BurstProgress> opening = opening_.follow(burst, flow.backlog)) {
-    const double age = due * opening->age / opening->size;
+    // A short run would need much of its time to speed up again, so it does not yield first.
+    const double age = due * opening->age / opening->size + (burst.short_run ? params_.max_time_lost : 0);
     floor_ = std::max(floor_, params_.opening_floor * burst_weight_.floor(age, opening->fraction()));
   }
   weight_ = std::max(burst_weight_.spend(position, gauge.elapsed()), floor_);
