@@ -1,5 +1,6 @@
 // What a sender may conclude from its saved cursor, and what it must check before it sends again.
 #include "durable/commit_history.h"
+#include "engine/stream_calls.h"
 #include "protocol/delivered_stream.h"
 
 namespace taketurns {
@@ -215,6 +216,21 @@ TEST_F(SavedPosition, IsNotShownOnceItIsKnownToBeLost) {
     b.open_sink(options);
     bed.run_for(1s);
     EXPECT_EQ(sender->acknowledged(), Cursor{});
+  }
+}
+
+TEST_F(SavedPosition, EndsAFlushOnlyOnceAReceiverHasAnswered) {
+  deliver_all(kHasty);
+  for (const bool is_cut : {false, true}) {
+    if (is_cut) cut_both_ways();
+    a.restart();
+    const SendCalls calls(a.open_sender(b, kHasty), Bytes(1), Bytes(1));
+    const auto flush = [&] { return bed.run_until([&] { return calls.acknowledgement_of(calls.queued()) == true; }); };
+    if (is_cut) {
+      EXPECT_THROW(flush(), Error);
+    } else {
+      EXPECT_LT(flush(), 50ms);
+    }
   }
 }
 
