@@ -75,7 +75,9 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void leave_last_words();
   void save_first_addresses();
   void save_commit();
-  bool can_answer() const { return is_position_confirmed_ && settled_epoch() == fence_.credentials().peer_epoch; }
+  bool can_answer() const {
+    return is_position_confirmed_ && has_saved_itself() && settled_epoch() == fence_.credentials().peer_epoch;
+  }
   bool wants_more() const;
   /// The last remembered commit within the messages that the sender has queued again, if it is behind the commit.
   std::optional<Cursor> replayed_place() const;

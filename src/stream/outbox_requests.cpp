@@ -186,8 +186,7 @@ Offer Outbox::offer() const {
 Progress Outbox::progress() {
   const uint64_t epoch = fence_.credentials().peer_epoch;
   const bool must_wait = fence_.awaits_expiry() && !answer_.committed.ended && !is_over() && !is_closing_;
-  const bool is_saved = ledger_.saved().peer_epoch == epoch &&
-                        ledger_.saved().issuer == (fence_.credentials().incarnation & Cursor::kMaxIssuer);
+  const bool is_saved = ledger_.saved().peer_epoch == epoch && has_saved_itself();
   return {.binding = binding_,
           .receiver_epoch = is_saved && !must_wait ? epoch : 0,
           .acknowledged = reported_commit_,

@@ -68,6 +68,10 @@ class StreamEnd : private SessionWatch::Member {
   /// A wait that is made in slices has gaps, so one heartbeat that does not show it is not its end.
   Time end_of_reported_wait() const { return context_.clock.awake() + kHeartbeat * 5 / 2 + heartbeat_slack_; }
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
+  /// Only then can this end's successors prove by their state that they follow it.
+  bool has_saved_itself() const {
+    return ledger_.saved().issuer == (fence_.credentials().incarnation & Cursor::kMaxIssuer);
+  }
   bool is_fenced() const { return error_ && error_->code() == ErrorCode::fenced; }
   Duration silence() const { return is_asleep() ? Duration{} : liveness_.silence(); }
   bool may_sleep() const { return sleeps_when_idle_ && state_ == StreamState::flowing; }
