@@ -14,19 +14,23 @@ Only the callback of a collective of the same group keeps a place. Any other cal
 
 ## Fix
 
-Each `on_done` callback has a name that depends only on the order in which the program attached them, and its calls carry that in their signatures.
-Names are compared unless both ranks' callbacks have a place.
+A call's signature says whether its callback has overtaken one that the same thread attached earlier. If it has on either rank, the callbacks must have
+the same name, which depends only on the order in which the program attached them.
 
 ## Cost
 
-Eight bytes in each signature. A program whose ranks attach different numbers of `on_done` callbacks to messages, and start a collective in a later one, now fails with
-`incompatible`. It must use `notify` for those that start none. Callbacks of groups on two different endpoints can still have one name, and `notify` has none. Their calls are like those of two threads.
+Eight bytes in each signature. A program now fails with `incompatible` if different callbacks start one collective while an earlier callback is still due, even if that one would start none.
+Callbacks that two threads attached are not ordered, and nor are calls made straight from `notify`. They are like the calls of two threads.
 
 ## Test
 
 `CallbackNames.*`, and `groups/callbacks-of-receives-swap-two-sums`.
 
 ## Tried and failed
+
+The first fix compared names alone, and counted for each endpoint. Its tester showed that it refused two right programs: one in which the last of several receives
+starts the sum, and one in which a subgroup had once had a callback. It also still swapped sums across two endpoints, and for callbacks that were attached within `notify`.
+The four scripts are in `groups`.
 
 These were rejected on paper:
 

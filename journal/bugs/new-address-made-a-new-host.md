@@ -26,4 +26,6 @@ Clones that also share that address are planned for as one host, which is slower
 
 ## Tried and failed
 
+The first fix took any oldest interface. Its tester showed that a bridge's address changes when a container joins it (`groups/new-container-changes-the-bits-of-a-sum`), so bridges and bonds no longer count.
+
 Asking whether a member's address is local was rejected on paper. Members may be listed by names, which a rank looks up only for its peers.

@@ -1,6 +1,7 @@
 #include "group/callback_name.h"
 
 #include <algorithm>
+#include <list>
 #include <utility>
 
 #include "group/group_state.h"
@@ -9,58 +10,118 @@
 namespace taketurns::collective {
 namespace {
 
+/// A callback's position among those of its thread that have not finished.
+class Turn {
+ public:
+  /// The last one of the calling thread, or else the one just before `next`.
+  explicit Turn(const Turn* next) : queue_(next != nullptr ? next->queue_ : own_queue()) {
+    const std::lock_guard lock(queue_->mutex);
+    entry_ = queue_->turns.insert(next != nullptr ? next->entry_ : queue_->turns.end(), this);
+  }
+  Turn(const Turn&) = delete;
+  ~Turn() {
+    if (!queue_->home.is_current()) return;
+    const std::lock_guard lock(queue_->mutex);
+    queue_->turns.erase(entry_);
+  }
+
+  bool is_first() const {
+    const std::lock_guard lock(queue_->mutex);
+    return queue_->turns.front() == this;
+  }
+
+ private:
+  struct Queue {
+    HomeProcess home;
+    std::mutex mutex;
+    std::list<const Turn*> turns;
+  };
+
+  static std::shared_ptr<Queue> own_queue() {
+    thread_local std::shared_ptr<Queue> queue;
+    if (!queue || !queue->home.is_current()) queue = std::make_shared<Queue>();
+    return queue;
+  }
+
+  std::shared_ptr<Queue> queue_;
+  std::list<const Turn*>::iterator entry_;
+};
+
+struct Name {
+  uint64_t value;
+  uint64_t seed;                 // Of the names under which it continues.
+  const GroupState* source;      // The group of its chain's first operation,
+  size_t source_number;          // and number_of() that group.
+  const GroupState* ordered_by;  // The group that has kept a place for every callback of the chain, or null.
+  bool may_call;                 // Whether the chain has anything but notifications.
+};
+
 struct Running {
-  explicit Running(const CallbackName& given) : name(given), outer(std::exchange(current, &name)) {}
+  Running(const Name& given, std::shared_ptr<Turn> own)
+      : name(given), turn(std::move(own)), outer(std::exchange(current, this)) {}
   Running(const Running&) = delete;
   ~Running() { current = outer; }
 
-  static inline thread_local CallbackName* current = nullptr;
-  CallbackName name;
-  CallbackName* outer;
+  static inline thread_local Running* current = nullptr;
+  Name name;
+  std::shared_ptr<Turn> turn;
+  Running* outer;
 };
 
 bool has_ended(const std::shared_ptr<GroupState>& group) {
-  if (!group || group->is_closed) return true;
+  if (!group || group->is_closed || !group->home.is_current()) return true;
   const std::lock_guard lock(group->mutex);
   return group->error.has_value();
 }
 
+/// Ranks may be in groups of different names, such as one for each host, so a thread numbers groups by their first
+/// callbacks. One that has ended frees its number, since a newcomer never knew it.
+size_t number_of(const std::shared_ptr<GroupState>& group) {
+  thread_local std::vector<std::weak_ptr<GroupState>> groups;
+  const auto locked = [](const std::weak_ptr<GroupState>& each) { return each.lock(); };
+  auto entry = std::ranges::find(groups, group, locked);
+  if (entry == groups.end()) entry = std::ranges::find_if(groups, has_ended, locked);
+  if (entry == groups.end()) entry = groups.emplace(entry);
+  *entry = group;
+  return entry - groups.begin();
+}
+
+/// A callback passes its name to one that it attaches, and continues under a new one. So a chain has one name however
+/// long it is, as when only a host's leader has a step between a reduce and a broadcast.
+Name next_name(const std::shared_ptr<GroupState>& group, CallbackKind kind) {
+  const GroupState* const keeper = kind == CallbackKind::of_collective ? group.get() : nullptr;
+  const bool may_call = kind != CallbackKind::notification;
+  if (Running::current == nullptr) {
+    const uint64_t value = extend_hash(0, kind, group->chains_begun[static_cast<size_t>(kind)]++);
+    return {value, value, group.get(), number_of(group), keeper, may_call};
+  }
+  Name& parent = Running::current->name;
+  Name name = parent;
+  name.seed = extend_hash(parent.seed, 1);
+  name.may_call |= may_call;
+  if (name.ordered_by != keeper) name.ordered_by = nullptr;
+  parent.value = parent.seed = extend_hash(parent.seed, 2);
+  return name;
+}
+
 }  // namespace
 
-std::function<void()> CallbackName::given_to(std::function<void()> action) const {
-  return [name = *this, action = std::move(action)] {
-    const Running running(name);
+std::function<void()> named_callback(const std::shared_ptr<GroupState>& group, CallbackKind kind,
+                                     std::function<void()> action) {
+  if (!group->home.is_current()) return action;
+  auto turn = std::make_shared<Turn>(Running::current != nullptr ? Running::current->turn.get() : nullptr);
+  return [name = next_name(group, kind), turn = std::move(turn), action = std::move(action)]() mutable {
+    Running running(name, std::move(turn));
     action();
   };
 }
 
-void CallbackName::sign(Signature& call, const GroupState& group) {
-  const CallbackName* const name = Running::current;
-  if (name == nullptr) return;
-  call.caller = name->ordered_by == &group ? Caller::ordered_callback : Caller::callback;
-  call.callback = extend_hash(name->value, name->source == &group ? 0 : name->source_number + 1);
-}
-
-CallbackName CallbackNames::next(const std::shared_ptr<GroupState>& group, bool is_collective) {
-  const GroupState* const keeper = is_collective ? group.get() : nullptr;
-  if (CallbackName* const parent = Running::current) {
-    CallbackName name = *parent;
-    name.seed = extend_hash(parent->seed, 1);
-    if (name.ordered_by != keeper) name.ordered_by = nullptr;
-    parent->value = parent->seed = extend_hash(parent->seed, 2);
-    return name;
-  }
-  const std::lock_guard lock(mutex_);
-  const auto group_of = [](const Source& source) { return source.group.lock(); };
-  auto source = std::ranges::find(sources_, group, group_of);
-  if (source == sources_.end()) {
-    source = std::ranges::find_if(sources_, has_ended, group_of);
-    if (source == sources_.end()) source = sources_.emplace(source);
-    *source = {group};
-  }
-  uint64_t& chains = is_collective ? source->chains_from_collectives : source->chains_from_messages;
-  const uint64_t value = extend_hash(0, is_collective, chains++);
-  return {value, value, group.get(), static_cast<size_t>(source - sources_.begin()), keeper};
+void sign_with_callback(Signature& call, const GroupState& group) {
+  if (Running::current == nullptr || !Running::current->name.may_call) return;
+  const Name& name = Running::current->name;
+  const bool is_in_order = name.ordered_by == &group || Running::current->turn->is_first();
+  call.caller = is_in_order ? Caller::ordered_callback : Caller::callback;
+  call.callback = extend_hash(name.value, name.source == &group ? 0 : name.source_number + 1);
 }
 
 }  // namespace taketurns::collective

@@ -174,7 +174,7 @@ class Group::Implementation {
     for (const Output& output : plan.outputs) collective::check_whole_elements(output.size(), type);
     plan.call.element = type;
     plan.call.label = label();
-    collective::CallbackName::sign(plan.call, *group_);
+    collective::sign_with_callback(plan.call, *group_);
     return start(Kind::collective,
                  [shared = std::make_shared<Plan>(std::move(plan)), place = collective::Place::current(*group_)](
                      Communicator& communicator, Completion completion) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "collective/regrouping.h"
+#include "group/callback_name.h"
 #include "os/home_process.h"
 
 namespace taketurns::collective {
@@ -21,6 +22,7 @@ struct GroupState {
   std::atomic<CallOrder::Id> last_id = CallOrder::kEnd;
   std::atomic<size_t> operations_not_done = 0;
   std::atomic<bool> is_closed = false;
+  std::array<std::atomic<uint64_t>, kCallbackKinds> chains_begun{};  // By the kind of their first callback.
 
   // These are used only with the endpoint locked.
   bool is_open = false;

@@ -1,33 +1,24 @@
 #include "group/host_id.h"
 
 #include <fmt/format.h>
-#include <ifaddrs.h>
-#include <net/if.h>
-#include <netpacket/packet.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
-#include <map>
 
 #include "durable/digest.h"
+#include "sockets/host_interfaces.h"
 
 namespace taketurns::collective {
 namespace {
 
-/// The link-layer address of the interface that was made first. Containers' bridges and NICs that are added come later.
-std::string oldest_hardware_address() {
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return {};
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
-  std::map<int, std::string> by_index;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const auto* link = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
-    if (link == nullptr || link->sll_family != AF_PACKET || (entry->ifa_flags & (IFF_LOOPBACK | IFF_NOARP)) != 0)
-      continue;
-    by_index[link->sll_ifindex].assign(reinterpret_cast<const char*>(link->sll_addr), link->sll_halen);
+/// Containers' links and NICs that are added come later.
+std::vector<std::byte> oldest_hardware_address() {
+  ListedInterface oldest{std::numeric_limits<InterfaceIndex>::max()};
+  for (const ListedInterface& each : list_interfaces().value_or(std::vector<ListedInterface>())) {
+    if (!each.hardware_address.empty() && each.index < oldest.index) oldest = each;
   }
-  return by_index.empty() ? "" : by_index.begin()->second;
+  return oldest.hardware_address;
 }
 
 }  // namespace
@@ -39,8 +30,8 @@ uint64_t host_id() {
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   std::error_code unreadable;
   const std::string space = std::filesystem::read_symlink("/proc/thread-self/ns/net", unreadable);
-  const std::string text = fmt::format("{} {} {} {}", boot, space, geteuid(), oldest_hardware_address());
-  return extend_crc(0, std::as_bytes(std::span(text))) | 1;
+  const std::string text = fmt::format("{} {} {}", boot, space, geteuid());
+  return extend_crc(extend_crc(0, std::as_bytes(std::span(text))), oldest_hardware_address()) | 1;
 }
 
 }  // namespace taketurns::collective

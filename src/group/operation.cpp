@@ -36,13 +36,6 @@ void Operation::State::end(Deliveries& deliveries, const std::optional<Error>& e
   if (const Pointer due = conclude(shared_from_this())) due->list_on(deliveries);
 }
 
-collective::CallbackName Operation::State::name_callback() const {
-  const auto endpoint = group_->endpoint.lock();
-  collective::CallbackNames unshared;
-  return (endpoint && !endpoint->is_inherited() ? endpoint->callback_names : unshared)
-      .next(group_, kind_ == Kind::collective);
-}
-
 bool Operation::State::precede(Pointer next) {
   const std::lock_guard lock(mutex_);
   if (phase_ == Phase::done) return false;
@@ -178,34 +171,39 @@ bool Operation::withdraw() const {
 }
 
 void Operation::on_done(std::function<void()> action) const {
-  action = state_->name_callback().given_to(std::move(action));
+  using enum collective::CallbackKind;
+  action = named_callback(state_->group_, state_->kind_ == State::Kind::collective ? of_collective : of_message,
+                          std::move(action));
   if (state_->kind_ != State::Kind::collective) {
     state_->attention_.wait_from_now_on();
-    return notify([&state = *state_, action = std::move(action)] {
+    return state_->attach([&state = *state_, action = std::move(action)] {
       state.spread_failure();
       action();
     });
   }
   if (state_->is_done()) return action();
-  notify([place = std::make_shared<collective::Place>(state_->group_, state_->id_), action = std::move(action)] {
-    place->fill(action);
-  });
+  state_->attach([place = std::make_shared<collective::Place>(state_->group_, state_->id_),
+                  action = std::move(action)] { place->fill(action); });
 }
 
 void Operation::notify(std::function<void()> action) const {
-  if (state_->is_done()) return action();
-  state_->group_->home.require_current();
-  if (const auto endpoint = state_->group_->endpoint.lock()) endpoint->deliveries().start();
+  state_->attach(named_callback(state_->group_, collective::CallbackKind::notification, std::move(action)));
+}
+
+void Operation::State::attach(std::function<void()> action) {
+  if (is_done()) return action();
+  group_->home.require_current();
+  if (const auto endpoint = group_->endpoint.lock()) endpoint->deliveries().start();
   std::list<std::function<void()>> callback;
   callback.push_back(std::move(action));
-  auto delivery = std::make_shared<Delivery>([state = state_] { State::deliver(state); });
-  std::unique_lock lock(state_->mutex_);
-  if (state_->is_done()) {
+  auto delivery = std::make_shared<Delivery>([state = shared_from_this()] { deliver(state); });
+  std::unique_lock lock(mutex_);
+  if (is_done()) {
     lock.unlock();
     return callback.front()();
   }
-  if (state_->callbacks_.empty()) state_->delivery_ = std::move(delivery);
-  state_->callbacks_.splice(state_->callbacks_.end(), callback);
+  if (callbacks_.empty()) delivery_ = std::move(delivery);
+  callbacks_.splice(callbacks_.end(), callback);
 }
 
 }  // namespace taketurns

@@ -7,7 +7,6 @@
 
 #include "engine/deliveries.h"
 #include "group/attention.h"
-#include "group/callback_name.h"
 #include "group/group_state.h"
 
 namespace taketurns {
@@ -46,7 +45,7 @@ class Operation::State : public std::enable_shared_from_this<State> {
   std::optional<Pointer> try_to_conclude();
   /// Runs the callbacks of an operation whose turn it is, and passes the turn on.
   static void deliver(Pointer operation);
-  collective::CallbackName name_callback() const;
+  void attach(std::function<void()> action);
   /// Returns what a callback threw.
   std::exception_ptr run_callbacks();
   /// As Operation::wait_for().

@@ -23,7 +23,7 @@ enum class CallKind : uint8_t {
 /// What has started a call.
 enum class Caller : uint8_t {
   program,
-  ordered_callback,  // The group has kept a place for it, so its calls come in the program's order.
+  ordered_callback,  // It has a place, or has overtaken no other, so its calls are in the program's order.
   callback,
 };
 

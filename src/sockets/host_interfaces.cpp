@@ -30,6 +30,15 @@ std::optional<ListedInterface::Subnet> subnet_in(const NetlinkMessage& entry) {
   return {{address, static_cast<int>(8 * skipped) + header.ifa_prefixlen}};
 }
 
+std::vector<std::byte> hardware_address_in(const NetlinkMessage& link) {
+  const ByteSpan info = link.find(IFLA_LINKINFO).value_or(ByteSpan());
+  const std::string kind = text_in(find_attribute(info, IFLA_INFO_KIND).value_or(ByteSpan()));
+  if (kind == "bridge" || kind == "bond" || (link.header<ifinfomsg>().ifi_flags & (IFF_LOOPBACK | IFF_NOARP)) != 0)
+    return {};
+  const ByteSpan address = link.find(IFLA_PERM_ADDRESS).value_or(link.find(IFLA_ADDRESS).value_or(ByteSpan()));
+  return {address.begin(), address.end()};
+}
+
 auto drawbacks_of(const NetlinkMessage& entry) {
   const auto header = entry.header<ifaddrmsg>();
   // Addresses in 169.254.0.0/16 are often added without their scope.
@@ -54,7 +63,7 @@ std::optional<std::vector<ListedInterface>> list_interfaces() {
     const auto header = link.header<ifinfomsg>();
     places[header.ifi_index] = all.size();
     all.push_back({static_cast<InterfaceIndex>(header.ifi_index), text_in(link.find(IFLA_IFNAME).value_or(ByteSpan())),
-                   (header.ifi_flags & IFF_LOWER_UP) != 0});
+                   (header.ifi_flags & IFF_LOWER_UP) != 0, hardware_address_in(link)});
   }
   std::ranges::stable_sort(*addresses, {}, drawbacks_of);
   for (const NetlinkMessage& entry : *addresses) {

@@ -17,6 +17,8 @@ struct ListedInterface {
   InterfaceIndex index;
   std::string name;  ///< An alias such as eth0:1 is listed apart.
   bool has_carrier;
+  /// Its own link-layer address. Loopback has none, and nor has a bridge or a bond, which borrows that of a port.
+  std::vector<std::byte> hardware_address;
   /// The kernel's best sources come first: those of the widest scope that are ready and not deprecated. An address
   /// that another host has claimed is left out.
   std::vector<Subnet> subnets;

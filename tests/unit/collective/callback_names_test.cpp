@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <thread>
 
 #include "collective/local_job.h"
 #include "support/throws_error.h"
@@ -27,14 +28,16 @@ class Sum {
   std::shared_future<Operation> operation_ = started_.get_future();
 };
 
+void in_own_threads(const std::function<void(int rank)>& program) {
+  const std::jthread first(program, 0);
+  const std::jthread second(program, 1);
+}
+
 class CallbackNames : public testing::Test {
  protected:
   CallbackNames() {
     for (const int rank : {0, 1}) {
-      for (const char* name : {"left", "right"}) {
-        others[rank].push_back(std::make_unique<Group>(
-            job.endpoints[rank], GroupOptions{.rank = rank, .members = job.members, .name = name}));
-      }
+      others[rank].emplace(job.endpoints[rank], GroupOptions{.rank = rank, .members = job.members, .name = "other"});
     }
   }
 
@@ -56,29 +59,40 @@ class CallbackNames : public testing::Test {
 
   Sum sums[2][2];
   LocalJob job{FlowTransport::udp, 2};
-  std::array<std::vector<std::unique_ptr<Group>>, 2> others;
+  std::array<std::optional<Group>, 2> others;
 };
 
 TEST_F(CallbackNames, TellTwoReceivesApart) {
-  for (const int rank : {0, 1}) attach_to_receives(rank);
+  in_own_threads([&](int rank) { attach_to_receives(rank); });
   expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
 }
 
 TEST_F(CallbackNames, TellApartTwoThatACallbackHasAttached) {
-  job.run([&](Group& own, int rank) {
-    Operation barrier = own.barrier();
+  in_own_threads([&](int rank) {
+    const Operation barrier = group(rank).barrier();
     barrier.on_done([this, rank] { attach_to_receives(rank); });
-    return barrier;
+    barrier.wait();
   });
   expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
 }
 
-TEST_F(CallbackNames, TellTwoOtherGroupsApart) {
-  for (const int rank : {0, 1}) {
-    for (const int index : {0, 1})
-      others[rank][index]->receive({}, 1 - rank).on_done(sums[rank][index].in(group(rank)));
-  }
-  expect_refusal([&](int rank, int index) { others[1 - rank][index]->send({}, rank); });
+TEST_F(CallbackNames, TellApartTwoThatNotificationsHaveAttached) {
+  in_own_threads([&](int rank) {
+    for (const int tag : {0, 1}) {
+      const Operation receive = group(rank).receive({}, 1 - rank, tag);
+      receive.notify([receive, sum = sums[rank][tag].in(group(rank))] { receive.on_done(sum); });
+    }
+  });
+  expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
+}
+
+TEST_F(CallbackNames, TellApartOtherGroupsOfAnyEndpoint) {
+  const LocalJob second(FlowTransport::udp, 2);
+  const auto source = [&](int rank, int index) -> Group& { return index == 0 ? *others[rank] : *second.groups[rank]; };
+  in_own_threads([&](int rank) {
+    for (const int index : {0, 1}) source(rank, index).receive({}, 1 - rank).on_done(sums[rank][index].in(group(rank)));
+  });
+  expect_refusal([&](int rank, int index) { source(1 - rank, index).send({}, rank); });
 }
 
 TEST_F(CallbackNames, AgreeWhetherOrNotTheOperationWasDone) {
@@ -99,11 +113,39 @@ TEST_F(CallbackNames, AgreeIfOneRanksChainHasAStepInAnotherGroup) {
 
 TEST_F(CallbackNames, AgreeOnceAGroupThatOnlyOneRankHadIsClosed) {
   std::optional<Operation> kept;
-  {
-    Group earlier(job.endpoints[0], {.members = {job.members[0]}, .name = "earlier"});
-    kept.emplace(earlier.barrier()).on_done([] {});
+  in_own_threads([&](int rank) {
+    group(rank).receive({}, 1 - rank).notify([] {});  // All that follow overtake this.
+    if (rank == 0) {
+      Group earlier(job.endpoints[0], {.members = {job.members[0]}, .name = "earlier"});
+      kept.emplace(earlier.barrier()).on_done([] {});
+    }
+    others[rank]->barrier().on_done(sums[rank][0].in(group(rank)));
+  });
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
+}
+
+TEST_F(CallbackNames, DoNotMatterAfterASubgroupsCallbackHasRun) {
+  Group subgroup(job.endpoints[0], {.members = {job.members[0]}, .name = "subgroup"});
+  in_own_threads([&](int rank) {
+    if (rank == 0) subgroup.barrier().on_done([] {});
+    if (rank == 0) subgroup.barrier().wait();
+    others[rank]->barrier().on_done(sums[rank][0].in(group(rank)));
+  });
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
+}
+
+TEST_F(CallbackNames, DoNotMatterIfTheLastOfTwoReceivesStartsTheSum) {
+  std::array left{2, 2};
+  in_own_threads([&](int rank) {
+    for (const int tag : {0, 1}) {
+      group(rank).receive({}, 1 - rank, tag).on_done([&, rank] {
+        if (--left[rank] == 0) sums[rank][0].in(group(rank))();
+      });
+    }
+  });
+  for (const int rank : {0, 1}) {
+    for (const int tag : {rank, 1 - rank}) group(1 - rank).send({}, rank, tag).wait();
   }
-  for (const int rank : {0, 1}) others[rank][0]->barrier().on_done(sums[rank][0].in(group(rank)));
   for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
 }
 
