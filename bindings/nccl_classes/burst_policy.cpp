@@ -47,10 +47,9 @@ bool BurstPolicy::has_repeated() const {
 
 void BurstPolicy::end_iteration() {
   present_.pauses.push_back(sent_before_.size() - 1);
-  const bool is_exact = has_repeated() && present_.slices == last_.slices;
-  if (!is_exact) recent_pauses_.clear();
-  if (recent_pauses_.size() == kIterationsOfPauses) recent_pauses_.pop_front();
-  recent_pauses_.push_back(std::move(present_.pauses));
+  if (!has_repeated()) recent_.clear();
+  if (recent_.size() == kIterationsOfPauses) recent_.pop_front();
+  recent_.push_back(present_);
   if (!has_repeated()) {
     // A job that changes in a cycle would otherwise be mispredicted in each round of it.
     repeats_needed_ = std::clamp(repeats_ + 1, repeats_needed_, kMaxRepeatsNeeded);
@@ -60,7 +59,8 @@ void BurstPolicy::end_iteration() {
     repeats_ = std::min(repeats_ + 1, kMaxRepeatsNeeded);
     // While small messages come and go, the heads stay where they were. The first are taken from the longer iteration,
     // so that they come a little late in a shorter one, and not at the end of the burst before.
-    const bool gives_heads = is_exact || (heads_.empty() && present_.slices > last_.slices);
+    const bool gives_heads = present_.slices == last_.slices ||
+                             (heads_.empty() ? present_.slices > last_.slices : present_.slices == period_);
     if (gives_heads && repeats_ >= repeats_needed_) find_heads();
   }
   start_ += present_.slices;
@@ -71,12 +71,15 @@ void BurstPolicy::end_iteration() {
 // A pause that contention mostly closes lies between buckets. One where the job waits is missed only by accident.
 std::vector<uint64_t> BurstPolicy::usual_pauses() const {
   std::map<uint64_t, size_t> counts;
-  for (const std::vector<uint64_t>& pauses : recent_pauses_) {
-    for (const uint64_t place : pauses) ++counts[place];
+  size_t alike = 0;
+  for (const Iteration& each : recent_) {
+    if (each.slices != present_.slices) continue;
+    ++alike;
+    for (const uint64_t place : each.pauses) ++counts[place];
   }
   std::vector<uint64_t> usual;
   for (const auto& [place, count] : counts) {
-    if (2 * count >= recent_pauses_.size()) usual.push_back(place);
+    if (2 * count >= alike) usual.push_back(place);
   }
   return usual;
 }

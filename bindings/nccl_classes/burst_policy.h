@@ -51,7 +51,7 @@ class BurstPolicy final : public ClassPolicy {
   uint64_t start_ = 0;  // The number of the present iteration's first slice.
   Iteration present_;
   Iteration last_;
-  std::deque<std::vector<uint64_t>> recent_pauses_;  // Of the latest iterations that had as many slices as the last.
+  std::deque<Iteration> recent_;  // Since the job last changed.
 
   std::vector<Bytes> sent_before_{Bytes()};  // By place in the present iteration.
   int repeats_ = 0;                          // How many iterations in a row were as large as the one before.

@@ -26,4 +26,5 @@ None was measured. The tests of sharing pass unchanged.
 
 ## Tried and failed
 
-The tester tried the last iteration's pauses alone, which leaves one burst late.
+The tester tried the last iteration's pauses alone, which leaves one burst late. The first fix found heads anew only after two iterations of equal
+length, so a job whose count of slices alternates kept an early mistake (`nccl/early-late-slice-leaves-a-varying-burst-in-the-low-class`).

@@ -75,6 +75,15 @@ TEST_F(Heads, OutlastAPauseThatIsMissedNowAndThen) {
   }
 }
 
+TEST_F(Heads, OutlastAnEarlyMissedPauseThoughTheCountOfSlicesAlternates) {
+  for (int i = 0; i < 40; ++i) {
+    EXPECT_LE(send(Sizes(30, kSlice)).size(), 1) << i;
+    Sizes second(300, kSlice);
+    second.resize(second.size() + i % 2, 16);
+    send(second, i == 3 ? 0ms : 10ms);
+  }
+}
+
 TEST_F(Heads, FindTheirPlaceAgainAfterSmallMessages) {
   Sizes logged = usual_;
   logged.resize(106, 4);
