@@ -21,11 +21,39 @@ void abort_and_wait(const std::weak_ptr<Group>& group, const Operation& operatio
   operation.wait_for(kForever);
 }
 
-void raise_ctrl_c() {
-  if (!take_ctrl_c()) return;
-  PyErr_SetNone(PyExc_KeyboardInterrupt);
-  throw py::error_already_set();
-}
+/// Ends a wait at a Ctrl-C, or at the second if the program has a handler of its own. That runs after the wait.
+class CtrlC {
+ public:
+  CtrlC() = default;
+  CtrlC(const CtrlC&) = delete;
+  CtrlC& operator=(const CtrlC&) = delete;
+  // Asking for the signal takes it, so it is put back. An event loop has been told already.
+  ~CtrlC() {
+    if (!first_) return;
+    despite_exceptions([] {
+      const py::object set_wakeup_fd = py::module_::import("_signal").attr("set_wakeup_fd");
+      const py::object descriptor = set_wakeup_fd(-1);
+      PyErr_SetInterrupt();
+      set_wakeup_fd(descriptor);
+    });
+  }
+
+  void raise_if_due() {
+    if (!take_ctrl_c() && !take_a_second()) return;
+    PyErr_SetNone(PyExc_KeyboardInterrupt);
+    throw py::error_already_set();
+  }
+
+ private:
+  bool take_a_second() {
+    if (has_default_ctrl_c() || PyOS_InterruptOccurred() == 0) return false;
+    const Time now = std::chrono::steady_clock::now();
+    first_ = first_.value_or(now);
+    return now - *first_ >= kMinCtrlCGap;
+  }
+
+  std::optional<Time> first_;
+};
 
 /// An operation, with the buffers that it uses.
 class Pending {
@@ -44,9 +72,13 @@ class Pending {
   void wait(const Deadline& deadline) {
     is_overdue_ = true;
     const auto ends_within = [&](Duration limit) { return operation_.wait_for(limit); };
-    deadline.poll("the operation was under way", ends_within, &raise_ctrl_c);
-    is_overdue_ = false;
+    {
+      CtrlC ctrl_c;
+      deadline.poll("the operation was under way", ends_within, [&] { ctrl_c.raise_if_due(); });
+    }
     loan_->give_back();
+    if (!operation_.error()) run_signal_handlers();  // If one raises, the program has not seen the outcome.
+    is_overdue_ = false;
   }
 
   /// The exception gets a handle of its own, which holds no buffer.
@@ -64,7 +96,6 @@ class Pending {
     const pid_t process = getpid();
     try {
       wait(Deadline());
-      if (!operation_.error()) run_signal_handlers();
     } catch (const py::error_already_set&) {
       if (getpid() != process) throw;  // A handler has forked, and the group is the parent's.
       without_gil([this] { abort_and_wait(group_, operation_, "interrupted"); });
@@ -78,6 +109,7 @@ class Pending {
   bool done() {
     const bool is_done = operation_.done();
     is_overdue_ = is_overdue_ && !is_done;
+    if (is_done) loan_->give_back();
     return is_done;
   }
 
@@ -169,7 +201,7 @@ Reduction reduction_of(const std::string& name) { return named(name, Reduction::
 
 DataType type_of(const Loan& loan, const TypeName& name, const std::string& reduction) {
   if (!name) return loan.element_type();
-  const DataType type = named(*name, DataType::float64);
+  const DataType type = *name == "boolean" ? DataType::boolean : named(*name, DataType::float64);
   loan.check_reducible_as(type, reduction_of(reduction));
   return type;
 }

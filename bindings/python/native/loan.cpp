@@ -24,10 +24,20 @@ std::string_view format_of(const Py_buffer& view) {
   return format.substr(format.find_first_of("@=<") == 0 ? 1 : 0);
 }
 
+/// Untyped memory has the format "B" too, and so has a memoryview that was cast to bytes.
+bool is_array_of_uint8(const Py_buffer& view) {
+  auto owner = py::reinterpret_borrow<py::object>(view.obj);
+  if (owner && PyMemoryView_Check(owner.ptr())) owner = owner.attr("obj");
+  const bool has_type = owner && (py::hasattr(owner, "dtype") || py::hasattr(owner, "typecode"));
+  return has_type && py::memoryview(owner).attr("format").cast<std::string>() == "B";
+}
+
 /// Bytes, characters, and strings or padding of any length.
-bool is_plain_bytes(std::string_view format) {
-  return format == "B" || (format.find_first_not_of("0123456789") + 1 == format.size() &&
-                           format.find_first_of("csx") != std::string_view::npos);
+bool is_plain_bytes(const Py_buffer& view) {
+  const std::string_view format = format_of(view);
+  if (format == "B") return !is_array_of_uint8(view);
+  return format.find_first_not_of("0123456789") + 1 == format.size() &&
+         format.find_first_of("csx") != std::string_view::npos;
 }
 
 // The names of a structure's fields stand between colons.
@@ -61,7 +71,7 @@ DataType type_of(const Py_buffer& view) {
 ElementType stated_type_of(const Py_buffer& view) {
   constexpr size_t kMaxShownFormat = 15;  // A type's name has 24 bytes.
   const std::string_view format = format_of(view);
-  if (is_plain_bytes(format)) return {};
+  if (is_plain_bytes(view)) return {};
   if (const std::optional<DataType> type = known_type_of(view)) return *type;
   if (format.size() <= kMaxShownFormat) return ElementType(fmt::format("format '{}'", format));
   return ElementType(fmt::format("format #{:016x}", std::hash<std::string_view>()(format)));
@@ -71,7 +81,7 @@ ElementType stated_type_of(const Py_buffer& view) {
 bool is_readable_as(const Py_buffer& view, DataType type) {
   const std::string_view format = format_of(view);
   const std::optional<DataType> own = known_type_of(view);
-  return own == type || is_plain_bytes(format) ||
+  return own == type || is_plain_bytes(view) ||
          (type == DataType::bfloat16 && (own == DataType::uint16 || own == DataType::int16)) ||
          (type == DataType::float32 && format == "Zf") || (type == DataType::float64 && format == "Zd");
 }
@@ -127,7 +137,7 @@ void Loan::check_reducible_as(DataType type, Reduction reduction) const {
 
 size_t Loan::elements_of_last() const {
   const Py_buffer& view = *views_.back();
-  return is_plain_bytes(format_of(view)) || view.itemsize == 0 ? view.len : view.len / view.itemsize;
+  return is_plain_bytes(view) || view.itemsize == 0 ? view.len : view.len / view.itemsize;
 }
 
 ElementType Loan::stated_type() const {

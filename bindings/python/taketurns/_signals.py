@@ -9,12 +9,13 @@ import operator
 from collections.abc import Callable
 from typing import Any
 
-from ._native import Group, Receiver, Sender
+from ._native import Group, Operation, Receiver, Sender
 
 # Calling one of these again would repeat its effect.
 _METHODS = {
     Sender: "send try_send",
     Receiver: "receive receive_into try_receive",
+    Operation: "wait",
     Group: "barrier broadcast all_reduce reduce reduce_scatter all_gather gather scatter all_to_all send receive",
 }
 

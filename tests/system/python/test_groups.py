@@ -1,5 +1,7 @@
+import array
 import subprocess
 import sys
+import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -131,7 +133,7 @@ def test_every_type_but_plain_bytes_is_compared(groups, other):
 
 
 @pytest.mark.parametrize(
-    ("held", "named"), [("f4", "float16"), ("i4", "float32"), ("f2", "bfloat16"), (">f4", "float32")]
+    ("held", "named"), [("f4", "float16"), ("i4", "float32"), ("u1", "float32"), ("f2", "bfloat16"), (">f4", "float32")]
 )
 def test_a_named_type_must_fit_the_buffer(groups, held, named):
     with pytest.raises(taketurns.InvalidArgumentError, match=f"dtype is {named}, but the buffer holds"):
@@ -143,6 +145,28 @@ def test_bytes_and_complex_numbers_can_be_named_real(groups):
     pairs = [np.full(2, 1 + 2j, "c8") for _ in range(RANKS)]
     on_all(groups, lambda group: [group.all_reduce(each[group.rank], dtype="float32") for each in (raw, pairs)])
     assert raw[0] == bytes(np.full(2, 3, "f4")) and pairs[0][0] == 3 + 6j
+
+
+@pytest.mark.parametrize("own", [np.zeros(4, "u1"), np.zeros(4, "u1").data, array.array("B", bytes(4))], ids=type)
+def test_an_array_of_uint8_has_a_type(groups, own):
+    with pytest.raises(taketurns.IncompatibleError, match="uint8"):
+        on_all(groups, lambda group: group.broadcast(own if group.rank == 1 else np.full(4, -1, "i1"), 0))
+
+
+def test_an_array_that_is_cast_to_bytes_has_no_type(groups):
+    arrays = [np.ones(2, "f4") for _ in range(RANKS)]
+    views = [arrays[0], arrays[1].data.cast("B"), arrays[2].view("u1").data.cast("c")]
+    on_all(groups, lambda group: group.all_reduce(views[group.rank], dtype="float32"))
+    assert np.all(np.array(arrays) == 3)
+
+
+def test_a_buffer_is_free_once_its_operation_is_seen_to_be_done(groups):
+    buffers = [bytearray(1) for _ in range(RANKS)]
+    operations = [group.all_reduce(buffers[group.rank], dtype="boolean", wait=False) for group in groups]
+    while not all(operation.done for operation in operations):
+        time.sleep(0.001)
+    for buffer in buffers:
+        buffer.clear()
 
 
 def test_a_buffer_is_split_only_between_its_elements(groups):

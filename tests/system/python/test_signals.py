@@ -281,3 +281,31 @@ def test_a_handler_s_error_is_not_lost_as_a_stream_of_aio_is_freed(ends):
         asyncio.run(main())
     finally:
         signal.signal(signal.SIGALRM, before)
+
+
+@pytest.mark.parametrize("presses", [1, 2])
+def test_only_a_second_ctrl_c_ends_a_wait_despite_the_programs_handler(presses):
+    first, second = open_pair()
+    seen = []
+
+    def go_on():
+        time.sleep(0.5)
+        while presses == 2 and not seen:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            for _ in range(200):
+                time.sleep(0 if seen else 0.01)
+        second.barrier(wait=False)
+
+    with signal_then(go_on, lambda *_: seen.append(first.error), signal.SIGINT):
+        with pytest.raises(KeyboardInterrupt) if presses == 2 else contextlib.nullcontext():
+            first.barrier()
+        assert [type(error) for error in seen] == [taketurns.AbortedError if presses == 2 else type(None)]
+
+
+def test_a_receive_that_is_dropped_after_its_wait_has_raised_fails_the_group():
+    first, second = open_pair()
+    receive = first.receive(bytearray(1), 1, wait=False)
+    with signal_then(lambda: second.send(b"x", 0)), contextlib.suppress(InterruptError):
+        receive.wait()
+    del receive
+    assert "given up" in str(first.error)
