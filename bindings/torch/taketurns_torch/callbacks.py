@@ -1,7 +1,6 @@
 """Tells the backend which callback of a future is running, and which works a wait for a future needs.
 
-A backend sees neither, so this wraps the methods of futures. Those of other backends and of RPC are passed through
-untouched.
+A backend sees neither, so this wraps the methods of futures. Any future's callback may start one of our collectives.
 """
 
 from __future__ import annotations
@@ -17,9 +16,10 @@ from typing import Any
 import torch
 from torch._C._distributed_c10d import Work
 
-from . import ddp_hooks, extension, held_signals
+from . import ddp_hooks, extension
 
 _MAX_NAME = 20  # So that a collective's label has room for the rest.
+_add_done_callback = torch._C.Future.add_done_callback
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,6 +28,12 @@ class _Origin:
 
     sources: tuple[Any, ...] = ()
     needs_only_collectives: bool = False  # So it is bound to end.
+    works: tuple[weakref.ref[Any], ...] = ()
+    turns: tuple[ddp_hooks.Turn, ...] = ()
+
+    def may_need(self, turn: ddp_hooks.Turn) -> bool:
+        """Any callback may be the one to complete a program's own future."""
+        return turn in self.turns or not self.sources
 
 
 # The futures of this backend's works, and those that are derived from them or from a program's own futures.
@@ -57,7 +63,8 @@ def _noting_sources(original: Callable[..., Any]) -> Callable[..., Any]:
     def get_future(self: Any) -> Any:
         future, sources = extension.load().call_noting_sources(original, self)
         if sources:
-            _set_origin(future, _Origin(tuple(sources), all(source.is_collective for source in sources)))
+            is_bound_to_end = all(source.is_collective for source in sources)
+            _set_origin(future, _Origin(tuple(sources), is_bound_to_end, (weakref.ref(self),)))
         return future
 
     return get_future
@@ -70,39 +77,60 @@ def _passing_sources_on(original: Callable[..., Any]) -> Callable[..., Any]:
         if origins := [origin for origin in map(_origin_of, futures) if origin is not None]:
             sources = tuple(dict.fromkeys(source for each in origins for source in each.sources))
             is_bound_to_end = len(origins) == len(futures) and all(each.needs_only_collectives for each in origins)
-            _set_origin(collected, _Origin(sources, is_bound_to_end))
+            works = tuple(work for each in origins for work in each.works)
+            turns = tuple(turn for each in origins for turn in each.turns)
+            _set_origin(collected, _Origin(sources, is_bound_to_end, works, turns))
         return collected
 
     return collect_all
 
 
+def _await_end(future: Any) -> None:
+    with contextlib.suppress(Exception):  # The callback gets the future's error.
+        future.wait()
+
+
+def _relay_in_turn(sequence: ddp_hooks.Sequence, future: Any, origin: _Origin, relay: Any) -> _Origin:
+    """Has the sequence complete the relay once the future is done. Returns the relay's origin."""
+
+    def pass_on() -> None:
+        _await_end(future)
+        relay.set_result(None)
+
+    if origin.needs_only_collectives:
+        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works),))
+    # It may never be done, so it must not hold up the sequence.
+    _add_done_callback(future, lambda _: sequence.add(pass_on) if ddp_hooks.current_sequence() else pass_on())
+    return origin
+
+
 def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def attach(future: Any, callback: Callable[[Any], Any]) -> Any:
-        if not callable(callback) or (origin := _origin_of(future)) is None:
+        if not callable(callback):
             return original(future, callback)
-        attachment = extension.load().Callback(name := _name_of(callback), origin.sources)
-        history = ddp_hooks.history_of(name, callback)
+        origin = _origin_of(future)
+        attachment = extension.load().Callback(_name_of(callback), origin.sources if origin else ())
+        known = future if origin else None  # The callback gets this very object, since its origin goes with it.
         exits: list[BaseException] = []
 
-        def run(_: Any) -> Any:
+        def run(done: Any) -> Any:
             try:
-                return attachment.run(callback, future)
+                return attachment.run(callback, known or done)
             except (KeyboardInterrupt, SystemExit) as error:
                 exits.append(error)
                 raise
-            finally:
-                if history is not None:
-                    history.note_run(attachment.is_local)
 
-        if history is not None and history.may_start_collectives and origin.needs_only_collectives:
-            held_signals.hold()
-            with contextlib.suppress(RuntimeError):  # The callback gets the future's error.
-                future.wait()
-        derived = original(future, run)
+        if origin and (sequence := ddp_hooks.current_sequence()):
+            derived = original(relay := torch.futures.Future(), run)
+            origin = _relay_in_turn(sequence, future, origin, relay)
+        else:
+            if origin and origin.needs_only_collectives and ddp_hooks.is_in_a_turn():
+                _await_end(future)  # So that it runs within the turn.
+            derived = original(future, run)
         if exits:  # PyTorch would turn a Ctrl-C in a callback that runs at once into the future's error.
             raise exits.pop()
-        if derived is not None:
+        if origin and derived is not None:
             _set_origin(derived, origin)
         return derived
 
@@ -114,6 +142,7 @@ def _awaiting_sources(original: Callable[..., Any]) -> Callable[..., Any]:
     def wait(future: Any) -> Any:
         if (origin := _origin_of(future)) is None:
             return original(future)
+        ddp_hooks.finish(origin.may_need)
         return extension.load().wait_for_future(original, future, origin.sources)
 
     return wait

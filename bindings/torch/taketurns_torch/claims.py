@@ -4,9 +4,14 @@ from __future__ import annotations
 
 import atexit
 import contextlib
+import functools
+import os
 import threading
 import weakref
+from collections.abc import Callable
 from typing import Any
+
+from torch.distributed import FileStore, HashStore, TCPStore
 
 from . import extension
 from .notes import Notes
@@ -15,6 +20,9 @@ _CHECK_EVERY = 1.0  # Seconds.
 
 # A process may come back to a meeting of its own, when it tries again or finds its last one still in the store.
 _attended: set[str] = set()
+# A child that is forked during a call of a store would find the store's own lock taken for ever.
+_no_fork = threading.RLock()
+os.register_at_fork(before=_no_fork.acquire, after_in_parent=_no_fork.release, after_in_child=_no_fork.release)
 
 
 def claimed_twice(rank: int) -> str:
@@ -23,8 +31,10 @@ def claimed_twice(rank: int) -> str:
 
 class Claims:
     def __init__(self, store: Any, size: int) -> None:
-        # PyTorch keeps this one for as long as the group exists.
-        self._store = getattr(store, "underlying_store", store)
+        # Its keys need no prefix, since they have the meeting's random name.
+        self._store = _without_prefixes(store)
+        # PyTorch keeps this object for as long as the group exists.
+        self._kept_store = getattr(store, "underlying_store", store)
         self._size = size
         self._number = 0
 
@@ -52,11 +62,27 @@ class Claims:
     def contested_rank(self, meeting: str) -> int | None:
         return _contested_rank(self._store, meeting)
 
-    def guard(self, meeting: str, group: Any) -> None:
-        """Aborts the group if a second process claims one of its ranks later, as the right one would after a fake."""
+    def make_guard(self) -> Guard | None:
+        """None for a store of the program's own making, which may not bear a second user."""
+        if isinstance(self._store, TCPStore):
+            # A forked child shares the program's connection, and would read the answers that are meant for the guard.
+            connection = TCPStore(self._store.host, self._store.port, timeout=self._store.timeout)
+            return Guard(functools.partial(_contested_rank, connection), self._size)
+        if type(self._store) in (FileStore, HashStore):
+            return Guard(functools.partial(_ask_between_forks, weakref.ref(self._kept_store)), self._size)
+        return None
+
+
+class Guard:
+    """Aborts a group if a second process claims one of its ranks later, as the right one would after a fake."""
+
+    def __init__(self, contested_rank: Callable[[str], int | None], size: int) -> None:
+        self._contested_rank = contested_rank
+        self._size = size
+
+    def start(self, meeting: str, group: Any) -> None:
         stop = threading.Event()
-        arguments = (weakref.ref(self._store), meeting, group, self._size, stop)
-        thread = threading.Thread(target=_guard, args=arguments, name="taketurns-claims", daemon=True)
+        thread = threading.Thread(target=self._run, args=(meeting, group, stop), name="taketurns-claims", daemon=True)
 
         def end() -> None:  # So that the store is not in use when the interpreter ends, unless it hangs.
             stop.set()
@@ -64,6 +90,23 @@ class Claims:
 
         thread.start()
         atexit.register(end)
+
+    def _run(self, meeting: str, group: Any, stop: threading.Event) -> None:
+        extension.load().become_helper()
+        # The store may end before the job does. And once a rank is lost, a claimant is its successor.
+        with contextlib.suppress(RuntimeError, ValueError):
+            while not stop.wait(_CHECK_EVERY) and not group.has_failed() and not group.loss_among(range(self._size)):
+                if (rank := self._contested_rank(meeting)) is not None:
+                    group.abort(claimed_twice(rank))
+
+
+def _without_prefixes(store: Any) -> Any:
+    return getattr(store, "_underlying_non_prefix_store", store)
+
+
+def _ask_between_forks(store: weakref.ref[Any], meeting: str) -> int | None:
+    with _no_fork:
+        return _contested_rank(_without_prefixes(store()), meeting)
 
 
 def _contest_key(meeting: str) -> str:
@@ -73,12 +116,3 @@ def _contest_key(meeting: str) -> str:
 def _contested_rank(store: Any, meeting: str) -> int | None:
     rank = Notes(store).find(_contest_key(meeting)) if store is not None else None
     return None if rank is None else int(rank)
-
-
-def _guard(store: weakref.ref[Any], meeting: str, group: Any, size: int, stop: threading.Event) -> None:
-    extension.load().become_helper()
-    # The store may end before the job does. And once a rank is lost, a claimant is its successor.
-    with contextlib.suppress(RuntimeError, ValueError):
-        while not stop.wait(_CHECK_EVERY) and not group.has_failed() and not group.loss_among(range(size)):
-            if (rank := _contested_rank(store(), meeting)) is not None:
-                group.abort(claimed_twice(rank))

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import dataclasses
 import functools
+import weakref
 from collections.abc import Callable, Sequence
 from datetime import timedelta
 from typing import Any, NoReturn
@@ -11,7 +12,7 @@ from typing import Any, NoReturn
 import torch
 from torch.distributed import distributed_c10d as c10d
 
-from . import NAME, extension
+from . import NAME, caches, extension, held_signals, objects
 from . import join as joining
 from .lookup import native_group
 from .options import Options
@@ -19,6 +20,7 @@ from .options import Options
 __all__ = ["Generation", "address", "generation", "grow", "join", "newcomers_waiting", "shrink"]
 
 _CONFIG = f"cpu:{NAME}"
+_NAMES_PER_GENERATION = 10**9
 
 
 @dataclasses.dataclass(frozen=True)
@@ -27,8 +29,17 @@ class Generation:
 
     number: int
     previous_ranks: list[int | None]  # For each rank, its rank in that group, or None for a newcomer.
-    # Whether this rank's last collective in that group counts. If so, all survivors have its result, even if it raised.
-    last_call_took_effect: bool
+    _last_call: bool | str  # Whether it took effect, or why neither answer is true.
+
+    @property
+    def last_call_took_effect(self) -> bool:
+        """Whether this rank's last collective call in that group counts. If so, all survivors have its result."""
+        if isinstance(self._last_call, str):
+            raise RuntimeError(f"taketurns: the last call may have succeeded on other ranks, but {self._last_call}")
+        return self._last_call
+
+
+_last_calls: weakref.WeakKeyDictionary[Any, bool | str] = weakref.WeakKeyDictionary()  # By the group that followed.
 
 
 def shrink(excluded: Sequence[int] = (), group: Any = None) -> Any:
@@ -56,8 +67,9 @@ def join(
     name, _, nonce = rest.rpartition("/")
     if not (member and name and nonce):
         raise ValueError(f"taketurns: {address!r} is not what elastic.address() returns on a member")
-    carrier = joining.join_running(member, name, nonce, timeout.total_seconds(), options or Options())
-    return _register(joining.backend_in(carrier), carrier.id, _no_store() if store is None else store, None)
+    with held_signals.hold():
+        carrier = joining.join_running(member, name, nonce, timeout.total_seconds(), options or Options())
+        return _register(joining.backend_in(carrier), carrier.id, _no_store() if store is None else store, None)
 
 
 def newcomers_waiting() -> int:
@@ -66,8 +78,9 @@ def newcomers_waiting() -> int:
 
 
 def generation(group: Any = None) -> Generation:
-    number, previous, took_effect = _ours(group).generation()
-    return Generation(number, [rank if rank >= 0 else None for rank in previous], took_effect)
+    number, previous = _ours(group).generation()
+    last_call = _last_calls.get(group or c10d.GroupMember.WORLD, False)
+    return Generation(number, [rank if rank >= 0 else None for rank in previous], last_call)
 
 
 def _ours(group: Any) -> Any:
@@ -79,11 +92,21 @@ def _ours(group: Any) -> Any:
     return native_group(group)
 
 
+def _settle_last_call(group: Any) -> bool | str:
+    """Call it once the ranks have agreed on the change."""
+    try:
+        return _ours(group).last_call_took_effect() and objects.finish_last_call(group)
+    except Exception as error:  # It may come from the program's own unpickling.
+        return f"cannot be finished on this one: {error}"
+
+
+@held_signals.hold()  # A handler would find no group.
 def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timedelta | None) -> Any:
     group = c10d._get_default_group() if group is None else group
     is_default = group is c10d.GroupMember.WORLD
     seconds = None if patience is None else patience.total_seconds()
     carrier = extension.load().change(_ours(group), list(excluded), newcomers, seconds, is_default)
+    last_call = _settle_last_call(group)
     backend, store = joining.backend_in(carrier), c10d._get_process_group_store(group)
     while hasattr(store, "underlying_store"):
         store = store.underlying_store
@@ -92,7 +115,8 @@ def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timed
         for other in c10d._world.pg_map:
             other.abort()
     c10d.destroy_process_group(group)
-    return _register(backend, carrier.id, store, job_ranks)
+    _last_calls[successor := _register(backend, carrier.id, store, job_ranks)] = last_call
+    return successor
 
 
 def _register(backend: Any, name: str, store: Any, last_job_ranks: list[int] | None) -> Any:
@@ -115,7 +139,10 @@ def _register(backend: Any, name: str, store: Any, last_job_ranks: list[int] | N
     world.pg_group_ranks[group] = {job_rank: rank for rank, job_rank in enumerate(job_ranks)}
     if last_job_ranks is None:
         c10d._update_default_pg(group)
+        # What still names an earlier generation's group must fail, and not find a new one. Newcomers count alike.
+        world.group_count = generation(group).number * _NAMES_PER_GENERATION
         joining.continue_job()
+    caches.forget_groups()
     return group
 
 

@@ -78,15 +78,14 @@ class _AfterExitHandlers:
 
 
 def _watch_for_system_exit(native: ModuleType) -> None:
-    """Only a monitor, which Python has from 3.12 on, sees the SystemExit that leaves the program's outermost frame."""
+    """A monitor, which Python has from 3.12 on, sees the SystemExit that leaves the program's outermost frame."""
     monitoring = getattr(sys, "monitoring", None)
     running = [frame.f_code for frame in _frames_from(sys._current_frames().get(threading.main_thread().ident or 0))]
-    if monitoring is None or not running:
-        return
     for monitor in _UNRESERVED_MONITORS:
-        if monitoring.get_tool(monitor) is None:
+        if monitoring and running and monitoring.get_tool(monitor) is None:
             monitoring.use_tool_id(monitor, "taketurns")
             recorder = native.exit_recorder(running[-1], _exit)
             monitoring.register_callback(monitor, monitoring.events.PY_UNWIND, recorder)
             monitoring.set_events(monitor, monitoring.events.PY_UNWIND)
             return
+    native.record_exit_without_a_monitor(_exit)

@@ -32,9 +32,14 @@ def watch() -> None:
 def _serve(interrupts: int) -> None:
     extension.load().become_helper()
     while os.read(interrupts, 256):
-        # Another handler may not raise, and then the collective must go on.
-        if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+        # Another handler may not raise, and then the collective must outlast the first Ctrl-C.
+        if signal.getsignal(signal.SIGINT) is signal.default_int_handler or extension.load().is_ctrl_c_repeated():
             _free_main_thread()
+
+
+def abort_busy_groups() -> None:
+    for abort_if_still_unfinished in extension.load().aborts_for_unfinished():
+        abort_if_still_unfinished()
 
 
 def _free_main_thread() -> None:

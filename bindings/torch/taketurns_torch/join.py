@@ -16,7 +16,7 @@ import torch
 from torch._C._distributed_c10d import _resolve_process_group
 from torch.distributed import DistBackendError
 
-from . import callbacks, exiting, extension, interrupts, network, shims
+from . import callbacks, exiting, extension, held_signals, interrupts, network, objects, shims
 from .keys import Keys
 from .lookup import native_group
 from .options import Options
@@ -91,7 +91,9 @@ def _load() -> Any:
     native = extension.load()
     exiting.leave_with_this_worker(native)
     interrupts.watch()
+    held_signals.install()
     callbacks.install()
+    objects.install()
     shims.install()
     return native
 
@@ -185,6 +187,8 @@ def join(request: Any, options: Options) -> Any:
     members = [
         ",".join([network.with_port(network.as_seen_from(host, peer), port), *more]) for peer, port, more in addresses
     ]
+    # One of the first two ranks is right, unless both are claimed twice.
+    guard = rendezvous.watch(rendezvous.claims.make_guard) if not is_subgroup and rank < 2 else None
     carrier = native.join(
         request.group_id,
         endpoint,
@@ -199,8 +203,8 @@ def join(request: Any, options: Options) -> Any:
     group = native.group_named(request.group_id)
     # A new group cannot tell a dead rank from a firewall until it has joined, but the default group can.
     watched(backend.barrier().wait, check_alive, lambda error: group.abort(str(error) or "it was interrupted"))
-    if not is_subgroup and rank < 2:  # One of the two is right, unless both are claimed twice.
-        rendezvous.claims.guard(rendezvous.name, group)
+    if guard is not None:
+        guard.start(rendezvous.name, group)
     is_first_on_machine = all(card["machine"] != machine for card in cards[:rank])
     if is_first_on_machine and host != network.LOOPBACK and not is_subgroup:
         for text in endpoint.statistics()["warnings"]:

@@ -55,17 +55,17 @@ class Rendezvous:
         self._unanswered = 0.0  # How long the store has kept this rank waiting.
         self._given_up = threading.Event()
         if rank == 0:
-            self._watch(self._open_meeting)
+            self.watch(self._open_meeting)
 
     def exchange(self, value: Any) -> list[Any]:
         """Returns every rank's value, by rank."""
         self._round += 1
         self._pause = 0.001
         entry = json.dumps([self._token, value])
-        result = self._watch(lambda: self._collect(entry) if self._rank == 0 else self._contribute(entry))
+        result = self.watch(lambda: self._collect(entry) if self._rank == 0 else self._contribute(entry))
         return [value for _, value in result["entries"]]
 
-    def _watch(self, step: Callable[[], Result]) -> Result:
+    def watch(self, step: Callable[[], Result]) -> Result:
         def check() -> None:
             self._check()
             self._unanswered += CHECK_EVERY

@@ -12,7 +12,7 @@ from typing import Any
 import torch
 from torch.distributed import distributed_c10d as c10d
 
-from . import NAME
+from . import NAME, extension, held_signals
 from .lookup import native_group
 
 
@@ -47,6 +47,17 @@ def _naming_a_cpu_backend(original: Callable[[Any], str]) -> Callable[[Any], str
     return backend_name
 
 
+def _validating_as_with_gloo(original: Callable[..., Any]) -> Callable[..., Any]:
+    """Under any other name, Lightning validates in inference mode, and what a model caches then cannot be trained."""
+
+    @functools.wraps(original)
+    def get_backend(group: Any = None) -> Any:
+        is_lightning = _is_called_from("lightning.pytorch.loops") or _is_called_from("pytorch_lightning.loops")
+        return "gloo" if (name := original(group)) == NAME and is_lightning else name
+
+    return get_backend
+
+
 def _refusing_sparse_complex(original: Callable[[Any], bool]) -> Callable[[Any], bool]:
     """all_reduce() asks this before it passes on a complex tensor's real view, which alone would get new entries."""
 
@@ -61,20 +72,43 @@ def _refusing_sparse_complex(original: Callable[[Any], bool]) -> Callable[[Any],
     return supports_complex
 
 
-def _ending_a_failed_batch(original: Callable[..., Any]) -> Callable[..., Any]:
-    """After an exception in batch_isend_irecv(), PyTorch would collect the group's later sums, and never run them."""
+def _batching_only_messages(original: Callable[..., Any]) -> Callable[..., Any]:
+    """PyTorch's manager postpones the group's sums, even other threads' blocking ones. A batch needs none of that."""
 
     @contextlib.contextmanager
-    def coalescing_manager(group: Any = None, device: Any = None, async_ops: bool = False) -> Iterator[Any]:
+    def batch(group: Any, device: Any, messages: list[Any]) -> Iterator[Any]:
+        for message in messages:
+            extension.load().check_message(message.tensor, message.op is c10d.irecv)
+        manager = c10d._CoalescingManager()
+        with held_signals.hold():  # A handler's messages must not become part of it.
+            group._start_coalescing(device)
+            try:
+                yield manager
+            except BaseException:  # Nobody gets the work, and another try would lose or repeat messages.
+                native_group(group).abort("a batch of messages was given up half way")
+                raise
+            finally:
+                manager.append(group._end_coalescing(device))
+
+    @contextlib.contextmanager
+    def ending_after_an_error(group: Any, device: Any, async_ops: bool) -> Iterator[Any]:
+        """PyTorch would go on collecting the group's sums, and never run them."""
         try:
             with original(group, device, async_ops) as manager:
                 yield manager
         except BaseException:
-            group = group or c10d.GroupMember.WORLD
-            if device == torch.device("cpu") and native_group(group) is not None:
-                c10d._world.pg_coalesce_state.pop(group, None)
+            c10d._world.pg_coalesce_state.pop(group, None)
+            if device:
                 group._end_coalescing(device)
             raise
+
+    @functools.wraps(original)
+    def coalescing_manager(group: Any = None, device: Any = None, async_ops: bool = False) -> Any:
+        if device not in (None, torch.device("cpu")) or native_group(group) is None:
+            return original(group, device, async_ops)
+        if (caller := sys._getframe(1)).f_code.co_name == "batch_isend_irecv":
+            return batch(group, device, caller.f_locals["p2p_op_list"])
+        return ending_after_an_error(group or c10d.GroupMember.WORLD, device, async_ops)
 
     return coalescing_manager
 
@@ -116,7 +150,9 @@ def install() -> None:
     c10d._set_pg_timeout = _setting_our_timeout(c10d._set_pg_timeout)
     c10d.ProcessGroup._get_backend_name = _naming_a_cpu_backend(c10d.ProcessGroup._get_backend_name)
     c10d.supports_complex = _refusing_sparse_complex(c10d.supports_complex)
-    c10d._coalescing_manager = _ending_a_failed_batch(c10d._coalescing_manager)
+    c10d._coalescing_manager = torch.distributed._coalescing_manager = _batching_only_messages(c10d._coalescing_manager)
+    if sys.modules.keys() & {"lightning", "pytorch_lightning"}:
+        torch.distributed.get_backend = _validating_as_with_gloo(torch.distributed.get_backend)
     if hasattr(c10d, "shrink_group"):
         from .elastic import serve_shrink_group
 

@@ -1,25 +1,24 @@
-"""Which callbacks of DDP's hooks run in place, and when signal handlers run if they do."""
+"""The callbacks of DDP's hooks neither race with the backward pass nor hold it up."""
 
+import contextlib
 import faulthandler
-import functools
 import signal
 import sys
 import tempfile
-import time
+import threading
 
 import pytest
 import ranks
 import torch
 import torch.distributed as dist
 from ranks import hear, tell
-from taketurns_torch import reach
 from test_callbacks import start, summed
-from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
+from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
 
 
-def model_with(hook, state=None):
+def model_with(hook, state=None, **options):
     layers = torch.nn.Sequential(*(torch.nn.Linear(96, 96) for _ in range(6)))
-    model = torch.nn.parallel.DistributedDataParallel(layers, bucket_cap_mb=0.03)
+    model = torch.nn.parallel.DistributedDataParallel(layers, bucket_cap_mb=0.03, **options)
     model.register_comm_hook(state, hook)
     torch.manual_seed(dist.get_rank())
     return model
@@ -31,80 +30,112 @@ def backward(model):
 
 
 def check_gradients(model):
-    own = torch.cat([parameter.grad.flatten() for parameter in model.parameters()])
+    own = torch.cat([parameter.grad.to_dense().flatten() for parameter in model.parameters()])
     dist.broadcast(first := own.clone(), 0)
     assert own.any() and torch.equal(own, first)
 
 
-def clip_in_some_steps(is_hidden):
-    """In step 4, rank 0 starts all its buckets first unless `then` waits, and the others take one at a time."""
-    rank, table = start(), {"sum": dist.all_reduce}
-
-    def clip(future):
-        gradients = future.value()[0]
-        if step % 5 == 4:
-            dist.all_reduce(norm := gradients.norm())
-            gradients /= norm
-        return gradients
-
-    def hidden(future):
-        if step == 4:
-            table["sum"](torch.ones(1))
-        return future.value()[0]
+def clip_in_some_steps(waits):
+    """In steps 4 and 9, the late ranks find each bucket's sum done at once, and rank 0 finds none done."""
+    rank, table, clipped = start(), {"sum": dist.all_reduce}, set()
 
     def hook(_, bucket):
-        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(hidden if is_hidden else clip)
-        if step == 4:
-            if rank != 0:
-                future.wait()
-            elif bucket.is_last():
-                tell("started")
+        def clip(future):
+            gradients = future.value()[0]
+            if step % 5 == 4:
+                table["sum"](norm := gradients.norm())
+                gradients /= norm
+            clipped.add((step, bucket.index()))
+            return gradients
+
+        work = dist.all_reduce(bucket.buffer(), async_op=True)
+        if rank != 0:
+            work.wait()
+        future = work.get_future().then(clip)
+        if waits:
+            {"future": future, "work": work, "all": torch.futures.collect_all([future])}[waits].wait()
+            assert (step, bucket.index()) in clipped
+        elif bucket.is_last() and rank == 0:
+            tell(step)
         return future
 
     model = model_with(hook)
     for step in range(12):
-        if step == 4 and rank != 0:
-            hear("started") if is_hidden else time.sleep(0.5)
-        try:
-            backward(model)
-        except RuntimeError as error:
-            assert "the ranks differ" in str(error)
-            return
+        if step % 5 == 4 and rank != 0 and not waits:
+            hear(step)
+        backward(model)
         check_gradients(model)
-    print("trained")
 
 
-def test_a_callback_may_start_a_collective_in_only_some_steps():
-    assert all("trained" in output for output in ranks.run(clip_in_some_steps, 3, False))
+@pytest.mark.parametrize("waits", [None, "future", "work", "all"])
+def test_a_callback_may_start_a_hidden_collective_in_only_some_steps(waits):
+    ranks.run(clip_in_some_steps, 3, waits)
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
-def test_a_callback_may_start_a_hidden_collective_in_only_some_steps():
-    assert all("trained" in output for output in ranks.run(clip_in_some_steps, 2, True))
+def through_an_own_future(_, bucket):
+    own = torch.futures.Future()
+    summed(1).add_done_callback(lambda _: summed(2).then(own.set_result))
+    return own.then(lambda _: dist.all_reduce(bucket.buffer(), async_op=True).get_future().wait()[0])
 
 
-def test_collectives_are_found_behind_helpers_and_not_in_conversions():
-    class State:
-        def __init__(self):
-            self.itself = self
+def kinds_of_hook():
+    for options in ({}, {"warm_start": False}):
+        yield powerSGD_hook.powerSGD_hook, powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2, **options)
+    yield default_hooks.fp16_compress_hook, None
+    yield through_an_own_future, None
 
-        def __call__(self, tensor):
-            self.itself.share(tensor)
 
-        def share(self, tensor):
-            torch.distributed.broadcast(tensor, 0)
+def run_ahead():
+    """Rank 1 begins each backward pass only when rank 0 has passed its last layer."""
+    rank = start()
+    for kind, (hook, state) in enumerate([*kinds_of_hook(), (None, None)]):
+        sparse = torch.nn.Embedding(10, 96, sparse=True)
+        model = model_with(hook, state) if hook else torch.nn.parallel.DistributedDataParallel(sparse)
+        for step in range(4):
+            inputs = torch.randn(8, 96, requires_grad=True).clone()
+            inputs.register_hook(lambda _, note=(kind, step): tell(note))
+            loss = (model(inputs) if hook else inputs + model(torch.randint(10, [8]))).square().sum()
+            if rank == 1:
+                hear((kind, step))
+            loss.backward()
+            check_gradients(model)
 
-        def convert(self, tensor):
-            return self.itself.convert(torch.gather(tensor, 0, tensor).scatter(0, tensor, 1) / dist.get_world_size())
 
-    state = State()
-    for helper, expected in [(state, True), (state.share, True), (dist.barrier, True), (state.convert, False)]:
+def test_no_hook_or_sparse_gradient_waits_in_the_middle_of_the_backward_pass():
+    ranks.run(run_ahead, 2)
 
-        def call(tensor, helper=helper):
-            return [helper(tensor) for _ in range(2)]
 
-        for callback in (helper, call, torch.no_grad()(call), functools.partial(lambda f, x: f(x), helper)):
-            assert reach.names_a_collective(callback) == expected
+def train_unevenly(options):
+    rank = start()
+    for hook, state in kinds_of_hook():
+        model, is_uneven = model_with(hook, state, **options), "static_graph" not in options
+        with model.join() if is_uneven else contextlib.nullcontext():
+            for _ in range(4 + 2 * rank * is_uneven):
+                backward(model)
+        backward(model)
+        check_gradients(model)
+
+
+@pytest.mark.parametrize("options", [{}, {"find_unused_parameters": True}, {"static_graph": True}], ids=str)
+def test_callbacks_may_communicate_where_hooks_run_outside_the_backward_pass(options):
+    ranks.run(train_unevenly, 2, options)
+
+
+def wait_for_an_event():
+    start()
+
+    def hook(_, bucket):
+        future, has_run = default_hooks.allreduce_hook(None, bucket), threading.Event()
+        future.add_done_callback(lambda _: has_run.set())
+        assert has_run.wait(ranks.PATIENCE / 2)
+        return future
+
+    backward(model := model_with(hook))
+    check_gradients(model)
+
+
+def test_a_callback_that_only_computes_runs_during_the_backward_pass():
+    ranks.run(wait_for_an_event, 2)
 
 
 def get_a_signal_between_buckets():

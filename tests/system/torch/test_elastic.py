@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from datetime import timedelta
 from pathlib import Path
 
@@ -15,6 +16,7 @@ import ranks
 import torch
 import torch.distributed as dist
 from taketurns_torch import elastic
+from torch.distributed.tensor import DTensor, Partial, init_device_mesh
 
 EXAMPLE = Path(__file__).parents[3] / "examples" / "ddp" / "elastic.py"
 
@@ -153,8 +155,9 @@ def reconfigure():
             os.kill(os.getpid(), signal.SIGKILL)
         with pytest.raises(RuntimeError, match="is dead"):
             dist.barrier()
-    dist._reconfigure(3, [handles[2], handles[0]]).wait()
-    assert first_ranks() == [2, 0]
+    for uuid in (3, -1, 2):
+        dist._reconfigure(uuid, [handles[2], handles[0]]).wait()
+        assert first_ranks() == [2, 0]
     dist.destroy_process_group()
 
 
@@ -183,3 +186,41 @@ def test_the_example_loses_a_rank_and_ends_with_equal_weights():
     assert sum(line.startswith("grew to 3 ranks") for line in lines) == 2
     assert lines[-1].startswith("weights")
     assert lines.count(lines[-1]) == 3
+
+
+def use_what_pytorch_caches():
+    dist.init_process_group("taketurns")
+    share_of = torch.compile(lambda value: value / dist.get_world_size(), backend="eager")
+    meshes = []
+    for excluded in ([], [2], None):
+        dist.new_group([0, 1])
+        meshes.append(init_device_mesh("cpu", (size := dist.get_world_size(),)))
+        assert (DTensor.from_local(torch.ones(1), meshes[-1], [Partial()]) * 2).full_tensor() == 2 * size
+        assert share_of(torch.tensor(6.0)) == 6 / size
+        for stale in meshes[:-1]:
+            with pytest.raises(RuntimeError):
+                DTensor.from_local(torch.ones(1), stale, [Partial()]).full_tensor()
+        dist.barrier()
+        if excluded is None or dist.get_rank() in excluded:
+            return
+        elastic.shrink(excluded)
+
+
+def test_neither_meshes_nor_compiled_code_keep_an_earlier_generation():
+    ranks.run(use_what_pytorch_caches, 3)
+
+
+def change_during_a_sparse_sum():
+    dist.init_process_group("taketurns")
+    if dist.get_rank() == 1:
+        ranks.hear("called")
+        time.sleep(0.5)
+    work = dist.all_reduce(total := torch.ones(2).to_sparse(), async_op=True)
+    ranks.tell("called")
+    elastic.shrink()
+    work.wait()
+    assert total.to_dense().tolist() == [2, 2]
+
+
+def test_a_sparse_sum_ends_before_a_change():
+    ranks.run(change_during_a_sparse_sum, 2)

@@ -283,3 +283,22 @@ def test_a_hang_leaves_a_record():
     assert "rank 0 has waited 30 s to join a group: rank 1, rank 2, rank 3 did not come" in joining
     assert "all_reduce (sum of 1 float32): rank 3 has not called it" in summing
     assert "rank 2 has waited 30s to receive from rank 3" in receiving
+
+
+def wait_for_a_busy_rank_and_a_dead_one(way):
+    dist.init_process_group("taketurns")
+    if dist.get_rank() == 0:
+        return ranks.hear("raised")
+    if dist.get_rank() == 2:
+        ranks.hear("posted")
+        os.kill(os.getpid(), signal.SIGKILL)
+    (work,) = dist.batch_isend_irecv([dist.P2POp(dist.irecv, torch.ones(1), source) for source in (0, 2)])
+    ranks.tell("posted")
+    with pytest.raises(RuntimeError, match="rank 2 .* dead"):
+        (work if way == "work" else work.get_future()).wait()
+    ranks.tell("raised")
+
+
+@pytest.mark.parametrize("way", ["work", "future"])
+def test_a_batch_reports_a_death_while_an_earlier_message_is_missing(way):
+    ranks.run(wait_for_a_busy_rank_and_a_dead_one, 3, way, ends_badly=[2])

@@ -286,3 +286,19 @@ def test_another_store_at_the_same_port_is_not_taken_for_the_job_s():
         ):
             store = type("Store", (), {"host": "127.0.0.3", "port": port})
             assert network.offer_toward_store(store).store == "127.0.0.3"
+
+
+def count_in_a_child():
+    claims._CHECK_EVERY = 0.001
+    rank = int(os.environ["RANK"])
+    store = dist.TCPStore("127.0.0.1", int(os.environ["MASTER_PORT"]), 2, is_master=rank == 0)
+    dist.init_process_group("taketurns", store=store, rank=rank, world_size=2)
+    if (child := os.fork()) == 0:
+        signal.alarm(120)
+        os._exit(any(store.add(f"samples of {rank}", 1) != count for count in range(1, 5000)))
+    assert os.waitpid(child, 0)[1] == 0
+    dist.barrier()
+
+
+def test_a_forked_child_has_the_programs_store_to_itself():
+    ranks.run(count_in_a_child, 2)

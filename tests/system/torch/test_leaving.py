@@ -269,7 +269,9 @@ def test_a_store_that_answers_while_python_ends_aborts_nothing(when):
     assert rank.returncode == 0, rank.stderr
 
 
-def fail_with_a_collective_under_way(way):
+def fail_with_a_collective_under_way(way, has_monitor=True):
+    for tool in range(6 if hasattr(sys, "monitoring") and not has_monitor else 0):
+        sys.monitoring.use_tool_id(tool, "taken")
     dist.init_process_group("taketurns")
     if dist.get_rank() == 1:
         future = dist.barrier(async_op=True).get_future()
@@ -283,9 +285,10 @@ def fail_with_a_collective_under_way(way):
         dist.recv(torch.ones(1), 1)
 
 
+@pytest.mark.parametrize("has_monitor", [True, False])
 @pytest.mark.parametrize("way", ["status", "raised status", "raised status and callback", "exception"])
-def test_a_rank_that_fails_does_not_wait_for_its_collectives(way):
-    ranks.run(fail_with_a_collective_under_way, 2, way, ends_badly=[1])
+def test_a_rank_that_fails_does_not_wait_for_its_collectives(way, has_monitor):
+    ranks.run(fail_with_a_collective_under_way, 2, way, has_monitor, ends_badly=[1])
 
 
 def beat_for_ever(destroys):

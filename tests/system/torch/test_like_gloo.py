@@ -278,3 +278,63 @@ def exchange_in_batches():
 
 def test_a_batch_is_one_work_and_a_refused_one_swallows_no_later_sum():
     ranks.run(exchange_in_batches, 2)
+
+
+def give_up_a_batch(way):
+    dist.init_process_group("taketurns")
+    if dist.get_rank() == 1:
+        dist.isend(torch.ones(2), 0)
+        ranks.hear("over")
+        return ranks.tell("heard")
+
+    def receive(second, source=1):
+        return dist.batch_isend_irecv([dist.P2POp(dist.irecv, got, 1), dist.P2POp(dist.irecv, second, source)])[0]
+
+    got = torch.zeros(2)
+    if way == "timeout":
+        work = receive(torch.zeros(2))
+        while not got.all():
+            time.sleep(0.01)
+        with pytest.raises(dist.DistBackendError, match="the operation goes on"):
+            work.wait(timedelta(milliseconds=100))
+        assert not work.is_completed()
+        del work
+    else:
+        with pytest.raises(RuntimeError):
+            receive(torch.zeros(1).expand(2)) if way == "tensor" else receive(torch.zeros(2), 5)
+    with contextlib.nullcontext() if way == "tensor" else pytest.raises(dist.DistBackendError, match="given up"):
+        dist.irecv(got, 1).wait(timedelta(seconds=60))
+    ranks.tell("over")
+    ranks.hear("heard")  # The store ends with this rank.
+
+
+@pytest.mark.parametrize("way", ["timeout", "tensor", "source"])
+def test_a_batch_that_is_given_up_takes_no_message_or_fails_the_group(way):
+    ranks.run(give_up_a_batch, 2, way)
+
+
+def gather_a_lazy_clone():
+    dist.init_process_group("taketurns")
+    snapshot = (original := torch.ones(100_000))._lazy_clone()
+    if dist.get_rank() == 1:
+        ranks.hear("changed")
+    dist.all_gather(blocks := [torch.empty(100_000), torch.empty(100_000)], snapshot, async_op=True)
+    work = dist.all_reduce(snapshot, async_op=True)
+    original.fill_(7)
+    ranks.tell("changed")
+    work.wait()
+    assert torch.cat(blocks).unique() == 1
+
+
+def test_a_lazy_clone_is_sent_as_it_was():
+    ranks.run(gather_a_lazy_clone, 2)
+
+
+def average_flags():
+    dist.init_process_group("taketurns")
+    dist.all_reduce(flags := torch.tensor([dist.get_rank() == 1, False]), dist.ReduceOp.AVG)
+    assert flags.tolist() == [True, False]
+
+
+def test_the_average_of_flags_is_true_if_any_is():
+    ranks.run(average_flags, 2)

@@ -170,3 +170,32 @@ def wait_for_each_other(by_future):
 @pytest.mark.parametrize("by_future", [False, True])
 def test_callbacks_that_wait_for_each_other_fail_at_the_timeout(by_future):
     ranks.run(wait_for_each_other, 2, by_future)
+
+
+def race_from_a_gloo_future():
+    rank, gloo = start(), dist.new_group(backend="gloo")
+    (done := summed(0, gloo)).wait()
+    calls = [lambda: done.then(lambda _: summed(1).wait()), lambda: summed(1000)]
+    with pytest.raises(RuntimeError, match="the ranks differ"):
+        calls[rank]().wait()
+    dist.destroy_process_group(gloo)
+
+
+def test_the_callback_of_another_backends_future_is_paired_with_no_plain_call():
+    ranks.run(race_from_a_gloo_future, 2)
+
+
+def log_through_the_same_helper():
+    rank, own_group = start(), dist.new_group()
+
+    def after(future, action):
+        return future.then(lambda _: action()).wait()
+
+    loss = summed(0)
+    if rank == 0:
+        after(loss, print)
+    assert after(summed(0), lambda: summed(1, own_group).wait()[0]) == 2
+
+
+def test_one_ranks_earlier_callback_does_not_count_in_a_subgroup():
+    ranks.run(log_through_the_same_helper, 2)

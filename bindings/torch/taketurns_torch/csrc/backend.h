@@ -90,8 +90,10 @@ class Backend final : public c10d::Backend {
     const char* title;  // For the profiler.
   };
 
+  static SharedGroup::CallOptions call_options(std::chrono::milliseconds timeout);
   Result start(Label label, Buffers& buffers, std::chrono::milliseconds timeout, const std::vector<Call>& calls);
-  /// Waits for the earlier collectives that the group cannot order before one on these buffers.
+  /// Waits until this thread may start a collective, and for the earlier ones on these buffers that the group cannot
+  /// order before it.
   void await_prerequisites(const Buffers& buffers);
   void add_to_open_batch(const c10::intrusive_ptr<Work>& work);
 
@@ -100,13 +102,12 @@ class Backend final : public c10d::Backend {
 
   Result receive(Tensors& tensors, int source, int tag);
   Result sum_sparse(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
-  std::vector<int64_t> count_entries(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
 
   std::shared_ptr<SharedGroup> group_;
   c10::intrusive_ptr<Options> options_;
   std::atomic<uint64_t> collectives_ = 0;
   std::mutex batches_mutex_;
-  std::map<std::thread::id, Batch::Works> open_batches_;
+  std::map<std::thread::id, std::vector<Batch::Works>> open_batches_;  // The innermost is last.
   std::mutex splits_mutex_;
   std::map<std::string, uint64_t> splits_;  // How often each subgroup has been made.
 };

@@ -14,7 +14,9 @@ bool Batch::wait(std::chrono::milliseconds timeout) {
 }
 
 bool Batch::isCompleted() {
-  return std::ranges::all_of(works_, [](const auto& work) { return work->isCompleted(); });
+  // A work that says so takes its outcome as seen, which holds only if all are complete.
+  return std::ranges::all_of(works_, [](const auto& work) { return work->task().is_finished(); }) &&
+         std::ranges::all_of(works_, [](const auto& work) { return work->isCompleted(); });
 }
 
 std::exception_ptr Batch::exception() const {
@@ -30,6 +32,7 @@ int Batch::sourceRank() const {
 }
 
 Tensors Batch::result() {
+  TORCH_CHECK(isCompleted(), "taketurns: the batch has not completed; call wait() before result()");
   Tensors all;
   for (const auto& work : works_) std::ranges::move(work->result(), std::back_inserter(all));
   return all;

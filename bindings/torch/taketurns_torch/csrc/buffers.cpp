@@ -4,6 +4,7 @@
 #include <ATen/core/LegacyTypeDispatch.h>
 #include <ATen/ops/empty.h>
 #include <ATen/ops/from_blob.h>
+#include <c10/core/impl/COW.h>
 
 #include <algorithm>
 #include <span>
@@ -148,6 +149,7 @@ Buffers::Arithmetic Buffers::reduce_by(const c10d::ReduceOp& operation, const at
   const DataType type = reduced_type(tensor, reduction);
   const bool fits_int64 = c10::isIntegralType(tensor.scalar_type(), false) && type != DataType::uint64;
   divisor_.reset();
+  if (reduction == Reduction::average && type == DataType::boolean) return {type, Reduction::sum};
   if (reduction != Reduction::average || !fits_int64) return {type, reduction};
   divisor_ = ranks;
   return {DataType::int64, Reduction::sum, type};
@@ -219,7 +221,9 @@ Output Buffers::shown(const at::Tensor& tensor) {
 
 Input Buffers::read(const at::Tensor& tensor, const std::byte* in_place, size_t offset) {
   check_supported(tensor);
-  const bool usable = is_usable_in_place(tensor) &&
+  // A later write to a lazy clone would give it new memory, and leave this to its source.
+  const bool is_shared = c10::impl::cow::is_cow_data_ptr(tensor.storage().data_ptr());
+  const bool usable = is_usable_in_place(tensor) && !is_shared &&
                       (bytes_of(tensor).data() + offset == in_place || !overlaps(targets_, bytes_of(tensor)));
   return bytes_of(use(tensor, Access::read, usable ? at::Tensor() : staging_for(tensor, tensor.sizes())));
 }

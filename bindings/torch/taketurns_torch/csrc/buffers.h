@@ -28,7 +28,7 @@ class Buffers {
   };
   /// Call it before taking the tensors of a reduction, which are like this one. Integers are averaged by a sum that
   /// cannot overflow, which write_back() divides, rounding toward zero. A complex number is reduced as two real
-  /// numbers.
+  /// numbers. An average of flags is true if any of them is.
   Arithmetic reduce_by(const c10d::ReduceOp& operation, const at::Tensor& tensor, int ranks);
 
   Output updated(const at::Tensor& tensor) { return target(tensor, Access::update); }
@@ -56,7 +56,9 @@ class Buffers {
   void write_back() const;
   /// Gives up the memory that the tensors had at the call. Call it once at most, after the call has ended.
   std::vector<c10::Storage> take_storages() const;
+  bool is_empty() const { return uses_.empty(); }
   bool has_staging() const { return has_staging_; }
+  bool derives_result() const { return compute_result_ != nullptr; }
   bool has_results_to_write() const { return has_staging_ || compute_result_; }
   const Tensors& results() const { return results_; }
 

@@ -1,6 +1,8 @@
 // Which callback of a future a thread is running.
 #pragma once
 
+#include <taketurns/group.h>
+
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -17,7 +19,8 @@ class Attachments {
  public:
   using Counts = std::map<std::string, int64_t>;
 
-  Attachments();
+  /// `id` is PyTorch's name for the group.
+  Attachments(const std::string& id, const GroupOptions& options);
 
  private:
   friend class Callback;
@@ -26,6 +29,12 @@ class Attachments {
     Counts counts;
   };
 
+  /// Whether the other is a subgroup whose ranks are all in this group. Each of those ranks gets the same answer.
+  bool includes(const Attachments& other) const;
+
+  std::string short_id_;
+  int size_;
+  std::vector<int> job_ranks_;  // Sorted. Only a subgroup has them.
   Counts to_own_messages_;
   Counts before_group_;  // A rank that has restarted lacks these, so they do not count.
 };
@@ -55,9 +64,7 @@ class Callback {
   static uint64_t stamp_now();
 
   /// The label for a collective that it starts in the group with these attachments.
-  std::string label_collective(const Attachments& group);
-  /// Whether it has neither started a collective nor attached a callback that might.
-  bool is_local() const { return is_local_; }
+  std::string label_collective(const Attachments& group) const;
 
  private:
   /// The attachment that the program itself has made, to which those inside callbacks go back.
@@ -66,6 +73,7 @@ class Callback {
     std::shared_ptr<Attachments> home;  // Those of its future's group, if it has one.
     int64_t number_in_process = 0;
     std::string place_at_home;
+    bool follows_a_collective = false;
   };
 
   Root root_;
@@ -73,7 +81,6 @@ class Callback {
   Attachments::Counts attached_inside_;
   const uint64_t stamp_ = stamp_now();
   Callback* outer_ = nullptr;  // The callback within which this one runs.
-  bool is_local_ = true;
 };
 
 }  // namespace taketurns::pytorch

@@ -21,6 +21,14 @@ pybind11::object run_callback(Callback& callback, const pybind11::object& functi
   return function(future);
 }
 
+void await_together(const std::vector<Source>& sources) {
+  const pybind11::gil_scoped_release without_gil;
+  for (const Source& source : sources) {
+    const std::shared_ptr<Task> task = source.task.lock();
+    if (task && !task->group().is_inherited()) task->note_wait_at_its_end();
+  }
+}
+
 void await_source(const Source& source) {
   const pybind11::gil_scoped_release without_gil;
   const std::shared_ptr<Task> task = source.task.lock();
@@ -48,6 +56,7 @@ void await_callbacks(Task& task, const pybind11::object& future) {
 pybind11::object wait_for_future(const pybind11::function& own_wait, const pybind11::object& future,
                                  std::vector<Source> sources) {
   const SleepsAtExit sleeps;
+  if (sources.size() > 1) await_together(sources);
   if (sources.empty()) sources.emplace_back();  // Any callback may be the one to complete a program's own future.
   for (const Source& source : sources) {
     if (!future.attr("done")().cast<bool>()) await_source(source);
@@ -70,7 +79,6 @@ void bind_futures(pybind11::module_& module) {
       .def_readonly("is_collective", &Source::is_collective);
   pybind11::class_<Callback>(module, "Callback", pybind11::module_local())
       .def(pybind11::init<std::string, const std::vector<Source>&>())
-      .def_property_readonly("is_local", &Callback::is_local)
       .def("run", run_callback);
   module.def("call_noting_sources", call_noting_sources);
   module.def("wait_for_future", wait_for_future);

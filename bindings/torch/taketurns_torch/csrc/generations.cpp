@@ -49,7 +49,7 @@ c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const ChangeOptio
   TORCH_CHECK_WITH(DistBackendError, next, "taketurns: the process group has been destroyed");
   if (ends_other_groups) await_leaving_other_groups(*next, last);
   c10::intrusive_ptr<Backend> backend = await(std::move(*next), std::move(endpoint));
-  backend->group_->last_call_took_effect = last.settle_doubts();
+  last.settle_doubts();
   return backend;
 }
 
@@ -83,7 +83,8 @@ Backend::Result Backend::reconfigure(const c10d::ReconfigureOptions& request) {
   options.generation = request.uuid;
   options.rank = static_cast<int>(std::ranges::find(handles, get_reconfigure_handle()) - handles.begin());
   TORCH_CHECK(options.rank < std::ssize(handles), "taketurns: this rank's own handle is not among the handles");
-  options.name = c10::sha1(c10::Join(" ", handles)).str().substr(0, 16);
+  // The generations of one name must grow, and uuids need not.
+  options.name = c10::sha1(c10::str(request.uuid, ' ', c10::Join(" ", handles))).str().substr(0, 16);
   if (request.timeout) options.timeout = duration_of(*request.timeout);
   options.all_listening = false;  // A slow rank has the whole timeout to get here.
   options.job_ranks.clear();

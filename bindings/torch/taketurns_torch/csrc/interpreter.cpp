@@ -14,14 +14,15 @@
 namespace taketurns::pytorch {
 namespace {
 
-bool can_run_handlers() { return thread_id() == getpid() && Py_IsInitialized() != 0; }
-
 std::atomic<pid_t> exiting_thread = 0;
 std::atomic<pid_t> announcing_process = 0;  // A forked child's signals are not its parent's.
 std::atomic<int> announcements = -1;
 std::atomic<bool> is_interrupted = false;
+std::atomic<Time> first_interrupt_in_call;
+std::atomic<bool> is_interrupt_repeated = false;
 std::atomic<void (*)(int)> pythons_handler = nullptr;
 
+thread_local PyObject* before_collectives = nullptr;  // A thread ends without the GIL, so this has no destructor.
 thread_local int reasons_to_sleep = 0;
 std::atomic<std::terminate_handler> usual_termination = &std::abort;
 
@@ -37,6 +38,9 @@ void on_interrupt(int number) {
   if (getpid() != announcing_process) return;
   const int error = errno;
   is_interrupted = true;
+  const Time now = std::chrono::steady_clock::now();
+  if (Time first; !first_interrupt_in_call.compare_exchange_strong(first, now) && now - first >= python::kMinCtrlCGap)
+    is_interrupt_repeated = true;
   std::ignore = write(announcements, "", 1);
   errno = error;
 }
@@ -53,7 +57,33 @@ void wrap_pythons_handler() {
   sigaction(SIGINT, &action, nullptr);
 }
 
+void forget_interrupts() {
+  first_interrupt_in_call = Time();
+  is_interrupt_repeated = false;
+}
+
+[[noreturn]] void throw_raised() {
+  python_error raised;
+  raised.persist();
+  throw std::move(raised);
+}
+
 }  // namespace
+
+bool can_run_handlers() { return thread_id() == getpid() && Py_IsInitialized() != 0; }
+
+bool is_in_backward() { return torch::autograd::get_current_graph_task_id() >= 0; }
+
+void call_before_collectives(pybind11::object function) {
+  Py_XDECREF(std::exchange(before_collectives, function.is_none() ? nullptr : function.release().ptr()));
+}
+
+void before_a_collective() {
+  if (before_collectives == nullptr || interpreter_has_ended()) return;
+  const pybind11::gil_scoped_acquire gil;
+  const auto function = pybind11::reinterpret_borrow<pybind11::object>(before_collectives);  // It may replace itself.
+  if (!pybind11::reinterpret_steal<pybind11::object>(PyObject_CallNoArgs(function.ptr()))) throw_raised();
+}
 
 bool wait_interruptibly(const Awaited& awaited, Duration limit) {
   if (!can_run_handlers()) return awaited(limit);
@@ -80,7 +110,7 @@ bool interpreter_has_ended() { return Py_IsInitialized() == 0; }
 
 // Only some of PyTorch's calls, in some versions, tell the backend. So this reads the caller's frame.
 bool is_in_blocking_call() {
-  if (!can_run_handlers() || torch::autograd::get_current_graph_task_id() >= 0) return false;
+  if (!can_run_handlers() || is_in_backward()) return false;
   const pybind11::gil_scoped_acquire gil;
   const auto is_pytorchs = [](const pybind11::handle& frame) {
     return frame && !frame.is_none() &&
@@ -97,12 +127,13 @@ bool is_in_blocking_call() {
 void raise_ctrl_c() {
   if (!can_run_handlers()) return;
   const pybind11::gil_scoped_acquire gil;
-  if (!python::take_ctrl_c()) return;
+  if (!python::take_ctrl_c() && !is_ctrl_c_repeated()) return;
+  forget_interrupts();
   PyErr_SetNone(PyExc_KeyboardInterrupt);
-  python_error raised;
-  raised.persist();
-  throw std::move(raised);
+  throw_raised();
 }
+
+bool is_ctrl_c_repeated() { return is_interrupt_repeated; }
 
 bool is_handling_exception() {
   if (Py_IsInitialized() == 0) return false;
@@ -123,6 +154,7 @@ bool interrupt_may_be_pending() { return is_interrupted; }
 void follow_interrupts() {
   if (!can_run_handlers()) return;
   wrap_pythons_handler();
+  forget_interrupts();
   if (!is_interrupted.exchange(false)) return;
   // Only the main thread can ask, and asking takes the signal, so it is put back.
   const pybind11::gil_scoped_acquire gil;

@@ -1,6 +1,7 @@
 // What the backend asks of Python. These are called without the GIL.
 #pragma once
 
+#include <pybind11/pybind11.h>
 #include <taketurns/units.h>
 
 #include <functional>
@@ -20,6 +21,7 @@ struct SleepsAtExit {
   SleepsAtExit& operator=(const SleepsAtExit&) = delete;
   ~SleepsAtExit();
 };
+using WithoutGil = pybind11::call_guard<SleepsAtExit, pybind11::gil_scoped_release>;
 /// The same for the rest of this thread's life. It serves the backend, and may be left inside a call of PyTorch's.
 void become_helper();
 
@@ -34,8 +36,19 @@ bool interpreter_has_ended();
 /// the call that it is making. It is false under backward(), where DDP must not be kept waiting for the GIL.
 bool is_in_blocking_call();
 
-/// Throws python_error if a Ctrl-C is pending.
+/// Whether this is the main thread of a running interpreter.
+bool can_run_handlers();
+bool is_in_backward();
+
+/// Sets the function, or None, that this thread calls before it starts a collective. This one needs the GIL.
+void call_before_collectives(pybind11::object function);
+/// Calls that function. Throws python_error if it raises.
+void before_a_collective();
+
+/// Throws python_error if a Ctrl-C is pending. If the program has a handler of its own, that takes two.
 void raise_ctrl_c();
+/// Whether two have come since the main thread began its last call or wait.
+bool is_ctrl_c_repeated();
 
 /// Whether this thread is inside an `except` block, or a `finally` block that an exception is passing through.
 /// A successful sys.exit() does not count.

@@ -174,6 +174,7 @@ void note_calling_thread() {
 
 void leave(const std::shared_ptr<SharedGroup>& group) {
   if (group->is_inherited()) return;
+  follow_interrupts();
   if (is_handling_exception()) {
     leave_after_error(group);
   } else {
@@ -200,6 +201,7 @@ void abandon_idle_groups(const SharedGroup& kept) {
 void leave_at_exit(bool has_failed, bool will_finalize) {
   const std::vector<std::shared_ptr<SharedGroup>> groups = SharedGroup::all();
   begin_exit();
+  follow_interrupts();
   std::exception_ptr interruption;
   try {
     if (has_failed) {

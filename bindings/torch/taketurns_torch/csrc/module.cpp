@@ -4,20 +4,20 @@
 #include <taketurns/fields.h>
 #include <taketurns/prometheus.h>
 #include <torch/csrc/Exceptions.h>
+#include <torch/csrc/autograd/python_variable.h>
 #include <torch/csrc/distributed/c10d/GroupRegistry.hpp>
 
 #include "backend.h"
 #include "environment.h"
 #include "futures.h"
 #include "host.h"
-#include "lazy_views.h"
+#include "kernels.h"
 #include "leaving.h"
 #include "log.h"
+#include "signals.h"
 
 namespace taketurns::pytorch {
 namespace {
-
-using WithoutGil = pybind11::call_guard<SleepsAtExit, pybind11::gil_scoped_release>;
 
 namespace py = pybind11;
 
@@ -127,15 +127,21 @@ std::string address_of(SharedGroup& shared) {
                     [](Group& group) { return to_string(group.endpoint().address()) + '/' + group.options().name; });
 }
 
-std::tuple<uint64_t, std::vector<int>, bool> generation_of(SharedGroup& shared) {
-  return read_group(shared, [&](Group& group) {
-    return std::tuple(group.generation(), group.change().previous_ranks, shared.last_call_took_effect.load());
-  });
+std::tuple<uint64_t, std::vector<int>> generation_of(SharedGroup& shared) {
+  return read_group(shared,
+                    [&](Group& group) { return std::tuple(group.generation(), group.change().previous_ranks); });
 }
 
 int newcomers_waiting(SharedGroup& shared) { return read_group(shared, std::mem_fn(&Group::newcomers_waiting)); }
 
 bool is_busy(const SharedGroup& shared) { return !std::ranges::all_of(shared.unfinished(), &Task::has_ended); }
+
+/// Throws as a send or receive of this tensor would. A subclass may pass another tensor on.
+void check_message(py::handle tensor, bool is_receive) {
+  if (!THPVariable_CheckExact(tensor.ptr())) return;
+  Buffers buffers;
+  is_receive ? buffers.written(THPVariable_Unpack(tensor.ptr())) : buffers.shown(THPVariable_Unpack(tensor.ptr()));
+}
 
 /// Makes plain dictionaries and lists, which can be saved as JSON.
 struct ToPython {
@@ -155,21 +161,6 @@ struct ToPython {
   py::object operator()(auto plain) const { return py::cast(plain); }
 };
 
-/// For each group that has a collective under way: a call that aborts the group unless that one has ended since.
-std::vector<std::function<void()>> aborts_for_unfinished() {
-  std::vector<std::function<void()>> aborts;
-  for (const auto& group : SharedGroup::all()) {
-    for (const auto& task : group->unfinished()) {
-      if (!task->is_collective() || task->has_ended()) continue;
-      aborts.emplace_back([group, oldest = task->operation()] {
-        if (!has_ended(oldest)) group->abort("it was interrupted");
-      });
-      break;
-    }
-  }
-  return aborts;
-}
-
 /// A monitor of unwinding frames, which copies the code of a SystemExit that leaves `outermost` to `exit`. It is
 /// native, so that it runs no signal handler and costs other exceptions little.
 py::cpp_function exit_recorder(const py::object& outermost, const py::object& exit) {
@@ -177,6 +168,17 @@ py::cpp_function exit_recorder(const py::object& outermost, const py::object& ex
     if (code.is(outermost) && PyErr_GivenExceptionMatches(exception.ptr(), PyExc_SystemExit) != 0)
       exit.attr("code") = exception.attr("code");
   });
+}
+
+/// Does the same by watching the class. Python reads a SystemExit's code outside all frames only in order to exit.
+void record_exit_without_a_monitor(py::object exit) {
+  static PyObject* const kRecord = exit.release().ptr();
+  reinterpret_cast<PyTypeObject*>(PyExc_SystemExit)->tp_getattro = [](PyObject* self, PyObject* name) {
+    PyObject* const value = PyObject_GenericGetAttr(self, name);
+    if (value != nullptr && PyEval_GetFrame() == nullptr && PyUnicode_CompareWithASCIIString(name, "code") == 0)
+      PyObject_SetAttr(kRecord, name, value);
+    return value;
+  };
 }
 
 }  // namespace
@@ -191,12 +193,18 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
     }
   });
   pass_lazy_views_on();
+  note_calls_that_never_begin();
   bind_futures(module);
+  bind_signals(module);
   py::class_<SharedGroup, std::shared_ptr<SharedGroup>>(module, "Group", py::module_local())
       .def("endpoint", &SharedGroup::endpoint, without_gil)
       .def("has_failed", &SharedGroup::has_failed, without_gil)
       .def("address", address_of, without_gil)
       .def("generation", generation_of, without_gil)
+      .def("calls", &SharedGroup::calls, without_gil)
+      .def(
+          "note_call_that_never_began", [](SharedGroup& self) { self.note_call(std::nullopt); }, without_gil)
+      .def("last_call_took_effect", &SharedGroup::last_call_took_effect, without_gil)
       .def("newcomers_waiting", newcomers_waiting, without_gil)
       .def("is_busy", is_busy, without_gil)
       .def("leave", leave, without_gil)
@@ -226,9 +234,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   module.def("addresses_by_interface", addresses_by_interface);
   module.def("connections_to_port", connections_to_port);
   module.def("group_named", SharedGroup::named, without_gil);
-  module.def("aborts_for_unfinished", aborts_for_unfinished, without_gil);
-  module.def("announce_interrupts_to", announce_interrupts_to);
-  module.def("interrupt_may_be_pending", interrupt_may_be_pending);
+  module.def("check_message", check_message);
   module.def("share_endpoint", share_endpoint);
   module.def("join", join, without_gil);
   module.def("change", change, without_gil);
@@ -237,6 +243,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   module.def("unconfigured", unconfigured, without_gil);
 #endif
   module.def("exit_recorder", exit_recorder);
+  module.def("record_exit_without_a_monitor", record_exit_without_a_monitor);
   module.def("become_helper", become_helper);
   module.def("leave_at_exit", leave_at_exit, without_gil);
 }

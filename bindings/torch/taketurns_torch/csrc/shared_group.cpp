@@ -12,6 +12,8 @@ struct Registry {
   std::vector<std::weak_ptr<SharedGroup>> groups;
 };
 
+thread_local uint64_t calls_noted = 0;
+
 }  // namespace
 
 std::shared_ptr<SharedGroup> SharedGroup::open(std::string id, std::shared_ptr<GroupEndpoint> endpoint,
@@ -32,6 +34,7 @@ std::shared_ptr<SharedGroup> SharedGroup::open(std::string id, std::shared_ptr<G
 
 SharedGroup::SharedGroup(std::string id, std::shared_ptr<GroupEndpoint> endpoint, Group group)
     : id_(std::move(id)),
+      attachments_(std::make_shared<Attachments>(id_, group.options())),
       options_(group.options()),
       membership_(std::make_shared<Membership>(std::move(endpoint), std::move(group))) {}
 
@@ -170,13 +173,43 @@ void SharedGroup::note_finished(const Task& task) {
   unfinished_.erase(task.number());
 }
 
+void SharedGroup::note_call(const std::optional<Operation>& last) {
+  ++calls_noted;
+  const std::lock_guard lock(mutex_);
+  last_call_ = {last_call_.number + 1, last, is_in_backward()};
+}
+
+uint64_t SharedGroup::calls() const {
+  const std::lock_guard lock(mutex_);
+  return last_call_.number;
+}
+
+uint64_t SharedGroup::calls_of_this_thread() { return calls_noted; }
+
+std::function<void()> SharedGroup::keep_last_calls() {
+  std::map<std::shared_ptr<SharedGroup>, LastCall> kept;
+  for (const auto& group : all()) {
+    const std::lock_guard lock(group->mutex_);
+    kept.emplace(group, group->last_call_);
+  }
+  return [kept, noted = calls_noted] {
+    const pybind11::gil_scoped_release without_gil;
+    calls_noted = noted;
+    for (const auto& [group, call] : kept) {
+      if (group->is_inherited()) return;
+      const std::lock_guard lock(group->mutex_);
+      if (group->last_call_.thread == std::this_thread::get_id()) group->last_call_ = call;
+    }
+  };
+}
+
 void SharedGroup::note_doubt(const Operation& operation, const Buffers& buffers) {
   std::list<std::pair<Operation, Buffers>> one{{operation, buffers}};  // Copying a tensor can need the GIL.
   const std::lock_guard lock(tasks_mutex_);
   in_doubt_.splice(in_doubt_.end(), one);
 }
 
-bool SharedGroup::settle_doubts() {
+void SharedGroup::settle_doubts() {
   for (const auto& task : unfinished()) {
     if (task->is_collective()) task->await_settled();
   }
@@ -186,8 +219,14 @@ bool SharedGroup::settle_doubts() {
   for (const auto& [operation, buffers] : in_doubt) {
     if (operation.took_effect()) buffers.write_back();
   }
+}
+
+bool SharedGroup::last_call_took_effect() const {
   const std::lock_guard lock(mutex_);
-  return last_collective_ && last_collective_->took_effect();
+  if (!last_call_.operation || !last_call_.operation->took_effect()) return false;
+  if (last_call_.is_in_backward && last_call_.operation->error())
+    throw std::runtime_error("it was part of backward(); end each step with a collective of your own");
+  return true;
 }
 
 void SharedGroup::note_replaced_data(Task& task) {

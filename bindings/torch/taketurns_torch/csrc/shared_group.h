@@ -9,6 +9,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <thread>
 
 #include "buffers.h"
 #include "callback.h"
@@ -76,21 +77,24 @@ class SharedGroup {
   /// Task::free_replaced_data().
   void free_replaced_data();
 
-  /// Call it within call().
-  void note_collective(const Operation& operation) { last_collective_ = operation; }
+  /// Call it for each collective call, with the last of its operations, or with none if it could not begin them all.
+  void note_call(const std::optional<Operation>& last);
+  uint64_t calls() const;
+  static uint64_t calls_of_this_thread();
+  /// The result makes every group forget the calls that this thread has made since. Call that with the GIL.
+  static std::function<void()> keep_last_calls();
   /// A collective has failed, and its results are not in the caller's tensors. It may yet turn out to have taken
   /// effect.
   void note_doubt(const Operation& operation, const Buffers& buffers);
-  /// Once the group has changed, writes the results of those that did. Returns whether the last collective did.
-  bool settle_doubts();
+  /// Once the group has changed, writes the results of those that did.
+  void settle_doubts();
+  /// Call it after that. Throws if the call took effect, but its caller cannot be given the result.
+  bool last_call_took_effect() const;
 
   const std::shared_ptr<Attachments>& attachments() const { return attachments_; }
   /// Names a Completer's queue. The calls of callbacks have their own, so that a wait for one lets no callback pass.
   const void* queue_for(bool is_from_callback) const { return &queue_names_.at(is_from_callback ? 1 : 0); }
   bool is_inherited() const { return getpid() != process_; }
-
-  /// What settle_doubts() returned for the generation before this one.
-  std::atomic<bool> last_call_took_effect = false;
 
  private:
   struct Membership {
@@ -101,16 +105,23 @@ class SharedGroup {
     Group group;
   };
 
+  struct LastCall {
+    uint64_t number = 0;
+    std::optional<Operation> operation;
+    bool is_in_backward = false;
+    std::thread::id thread = std::this_thread::get_id();
+  };
+
   const std::string id_;
   const pid_t process_ = getpid();
   const std::array<char, 2> queue_names_{};
-  const std::shared_ptr<Attachments> attachments_ = std::make_shared<Attachments>();
+  const std::shared_ptr<Attachments> attachments_;
   std::atomic<bool> is_for_finalizers_ = false;
 
-  mutable std::mutex mutex_;
+  mutable std::recursive_mutex mutex_;  // An operation's callback may run at once, and make further calls.
   GroupOptions options_;
   std::shared_ptr<Membership> membership_;
-  std::optional<Operation> last_collective_;
+  LastCall last_call_;
 
   mutable std::mutex tasks_mutex_;
   std::map<uint64_t, std::weak_ptr<Task>> unfinished_;

@@ -36,6 +36,11 @@ void Task::note_wait() const {
   if (!is_collective() && operations_.error()) operation().wait_for(Duration(1));
 }
 
+void Task::note_wait_at_its_end() {
+  if (is_collective() || is_awaited_with_others_.exchange(true)) return;
+  operation().notify([awaited = operation()] { awaited.wait_for(Duration(0), Operation::Counted::yes); });
+}
+
 void Task::await_settled() {
   await_end(kForever, Operation::Counted::yes);
   settle();

@@ -27,6 +27,7 @@ class Task : public std::enable_shared_from_this<Task> {
   uint64_t number() const { return number_; }
   bool is_collective() const { return kind_ == Kind::collective || kind_ == Kind::barrier; }
   bool is_receive() const { return kind_ == Kind::receive; }
+  bool is_from_main_thread() const { return is_from_main_thread_; }
   SharedGroup& group() const { return *group_; }
   /// The last of its operations. A send or receive has only one.
   const Operation& operation() const { return operations_.last(); }
@@ -35,6 +36,8 @@ class Task : public std::enable_shared_from_this<Task> {
   bool has_ended() const { return pytorch::has_ended(operation()); }
   /// Call it once the program itself has waited. Only then does a failed send or receive fail the group.
   void note_wait() const;
+  /// The same, for a wait that has other tasks to get through first.
+  void note_wait_at_its_end();
   /// These throw what SharedGroup::wait() does. A limit replaces the group's timeout for a send or receive.
   void await_settled();
   bool await_finished(Duration limit = kForever);
@@ -50,8 +53,9 @@ class Task : public std::enable_shared_from_this<Task> {
 
   c10::intrusive_ptr<c10::ivalue::Future> future();
   bool has_future() const;
-  /// Whether Python code is attached to its future, or to one that is derived from it.
-  bool needs_python() const { return needs_python_; }
+  /// Whether Python code is attached to its future, or to one that is derived from it. A sparse sum cannot outlast the
+  /// interpreter either, since it has further calls to make.
+  bool needs_python() const { return needs_python_ || buffers_.derives_result(); }
   void note_python_callback() { needs_python_ = true; }
   /// See SharedGroup::note_doubt().
   void keep_results_if_it_fails() { keeps_results_ = true; }
@@ -80,6 +84,7 @@ class Task : public std::enable_shared_from_this<Task> {
 
   const Kind kind_;
   const bool is_from_callback_;
+  const bool is_from_main_thread_ = can_run_handlers();
   const uint64_t number_;
   const uint64_t stamp_;  // See Callback::stamp_now().
   const Operations operations_;
@@ -88,6 +93,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::once_flag written_back_;
   std::atomic<bool> has_released_storages_ = false;
   std::atomic<bool> needs_python_ = false;
+  std::atomic<bool> is_awaited_with_others_ = false;
   std::atomic<bool> keeps_results_ = false;
 
   mutable std::mutex mutex_;

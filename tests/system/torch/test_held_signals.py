@@ -1,0 +1,138 @@
+"""A handler waits for the main thread's asynchronous collectives, but never for ever."""
+
+import asyncio
+import os
+import signal
+import threading
+import time
+from datetime import timedelta
+
+import pytest
+import ranks
+import torch
+import torch.distributed as dist
+from ranks import hear, tell
+from taketurns_torch import elastic, held_signals
+from test_interrupts import once_blocked, start
+from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
+
+
+def signal_beside_a_late_rank(way):
+    """Rank 1 joins the sum only once rank 0's program has gone past the signal."""
+    held_signals._MAX_STALL = ranks.PATIENCE
+    seen, has_run = [], threading.Event()
+
+    def save(*_):
+        seen.extend(weights.unique().tolist())
+        dist.all_reduce(own := torch.tensor([10.0]))
+        seen.append(own.item())
+        has_run.set()
+
+    signal.signal(signal.SIGUSR1, save)  # Before the backend has loaded.
+    rank, _ = start()
+    assert signal.getsignal(signal.SIGUSR1) is save
+    if rank == 1:
+        hear("signalled")
+    work = dist.all_reduce(weights := torch.ones(1000), async_op=True)
+    if rank == 0:
+        signal.raise_signal(signal.SIGUSR1)
+        tell("signalled")
+    else:
+        work.wait()
+        save()
+    if way == "sleep":
+        assert has_run.wait(ranks.PATIENCE / 2)
+    dist.all_reduce(later := torch.ones(1))
+    assert seen == [2, 20] and later == 2
+
+
+@pytest.mark.parametrize("way", ["sleep", "call"])
+def test_a_handler_runs_after_an_unfinished_sum_and_before_the_next(way):
+    ranks.run(signal_beside_a_late_rank, 2, way)
+
+
+def poll_a_long_sum():
+    held_signals._MAX_STALL = 2.0
+    start()
+    weights, seen = torch.ones(4_000_000), []
+    signal.signal(signal.SIGUSR1, lambda *_: seen.append((weights.min(), weights.max())))
+    dist.barrier()
+    dist.all_reduce(weights, async_op=True)
+    signal.raise_signal(signal.SIGUSR1)
+    while not seen:
+        time.sleep(0.01)
+    assert seen == [(2, 2)]
+
+
+def test_a_handler_waits_for_as_long_as_data_moves():
+    ranks.run(poll_a_long_sum, 2, TAKETURNS_NIC_RATE="25Mbit", TAKETURNS_SHARED_MEMORY="0")
+
+
+def wait_for_the_handler(checks_the_tensor):
+    rank, _ = start()
+    weights = torch.ones(1000)
+
+    def save(*_):
+        first = weights[0].item()
+        tell("running")
+        if checks_the_tensor:
+            work.wait()
+            assert weights[-1] == first
+
+    signal.signal(signal.SIGUSR1, save)
+    if rank == 0:
+        work = dist.all_reduce(weights, async_op=True)
+        signal.raise_signal(signal.SIGUSR1)
+    hear("running")
+    work.wait() if rank == 0 else dist.all_reduce(weights)
+
+
+def test_a_handler_runs_although_a_sum_waits_for_it():
+    assert "beside a collective that has stalled" in ranks.run(wait_for_the_handler, 2, False)[0]
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_stalled_sum_leaves_its_tensor_alone_during_a_handler():
+    ranks.run(wait_for_the_handler, 2, True)
+
+
+def signal_a_change():
+    start()
+    total = torch.ones(1)
+    signal.signal(signal.SIGUSR1, lambda *_: dist.all_reduce(total))
+    once_blocked(lambda: os.kill(os.getpid(), signal.SIGUSR1))
+    elastic.grow(patience=timedelta(seconds=3))
+    while total != 2:
+        time.sleep(0.1)
+    dist.barrier()
+
+
+def test_a_handler_runs_once_a_change_has_made_the_new_group():
+    ranks.run(signal_a_change, 2)
+
+
+def press_ctrl_c_twice(where):
+    rank, _ = start()
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(2, 2))
+    if where == "hook":
+        model.register_comm_hook(None, default_hooks.allreduce_hook)
+    loss = model(torch.ones(2)).sum()
+    if rank == 1:
+        with pytest.raises(dist.DistBackendError, match="rank 0 .*interrupted"):
+            dist.recv(torch.ones(1), 0)
+        return
+
+    def press(then=lambda: None):
+        once_blocked(lambda: (os.kill(os.getpid(), signal.SIGINT), then()))
+
+    async def main():
+        press(then=press)
+        dist.barrier() if where == "call" else loss.backward()
+
+    with pytest.raises((KeyboardInterrupt, RuntimeError)):
+        asyncio.run(main())
+
+
+@pytest.mark.parametrize("where", ["call", "backward", "hook"])
+def test_a_second_ctrl_c_ends_a_wait_despite_the_programs_handler(where):
+    ranks.run(press_ctrl_c_twice, 2, where)
