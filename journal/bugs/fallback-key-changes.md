@@ -22,12 +22,15 @@ says which home it stands in for. That home takes the key over, once. In a home 
 
 ## Cost
 
-Without a usable home, each start lists the temporary folders.
+Each start with the default key lists the temporary folders.
 
 ## Test
 
-Four tests of `HostKeyTest` in `tests/unit/runtime/user_key_test.cpp`.
+Five tests of `HostKeyTest` in `tests/unit/runtime/user_key_test.cpp`.
 
 ## Tried and failed
 
-Nothing. Letting every new home take the host's key was not built, since removing a leaked key would then bring it back.
+At first only the process that made the home's key removed the note. A reviewer showed with `endpoints/removed-key-comes-back` that a second host then
+put a removed key back. Now every process that finds a key at home removes it.
+
+Letting every new home take the host's key was not built, since removing a leaked key would then bring it back.

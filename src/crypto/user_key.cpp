@@ -174,16 +174,18 @@ std::optional<UserKey> make_key_of_this_host() {
 }
 
 /// An empty file beside the host's key, which says that this key has been used in place of that home's.
-Path stand_in_note(const UserKey& of_host, const Path& configuration) {
-  return of_host.file.parent_path() / ("for-" + Key{}.derive(configuration.native()).to_text());
+Path stand_in_note(const Path& folder, const Path& configuration) {
+  return folder / ("for-" + Key{}.derive(configuration.native()).to_text());
 }
 
-/// Processes may be running with the host's key, and other hosts may have copies of it. So the home takes it over.
-void make_key_at_home(const Path& configuration, const Path& path) {
-  const std::optional<UserKey> of_host = find_key_of_this_host();
-  const Path note = of_host ? stand_in_note(*of_host, configuration) : Path();
-  offer_key(path, of_host && access(note.c_str(), F_OK) == 0 ? of_host->key : Key::generate());
-  if (access(path.c_str(), F_OK) == 0) unlink(note.c_str());  // Removing the home's key must give a new one.
+std::set<Path> folders_that_stand_in_for(const Path& configuration) {
+  std::set<Path> folders;
+  for (const Path& parent : temporary_folders()) {
+    for (const Path& folder : private_folders_in(parent)) {
+      if (access(stand_in_note(folder, configuration).c_str(), F_OK) == 0) folders.insert(folder);
+    }
+  }
+  return folders;
 }
 
 std::optional<UserKey> key_at_home(const Path& configuration) {
@@ -199,20 +201,26 @@ std::optional<UserKey> key_at_home(const Path& configuration) {
     // In a home such as /tmp, anyone can have made the folder, and could then remove the key.
     if ((home.st_mode & S_IWOTH) != 0 && !is_trusted(folder, owner)) return std::nullopt;
   }
+  const std::set<Path> stand_ins = folders_that_stand_in_for(configuration);
   std::optional<Key> key = read_trusted(path, owner);
   if (!key && may_create) {
-    make_key_at_home(configuration, path);
+    // Processes may be running with the host's key, and other hosts may have copies of it. So the home takes it over.
+    const std::optional<UserKey> of_host = first_key_in(stand_ins);
+    offer_key(path, of_host ? of_host->key : Key::generate());
     key = read_trusted(path, owner);
   }
-  return key ? std::optional(found_in(path, *key)) : std::nullopt;
+  if (!key) return std::nullopt;
+  // From now on, removing the home's key gives a new one.
+  for (const Path& folder : stand_ins) unlink(stand_in_note(folder, configuration).c_str());
+  return found_in(path, *key);
 }
 
 std::optional<UserKey> key_in_place_of_home(const Path& configuration) {
   std::optional<UserKey> found = find_key_of_this_host();
   if (!found) found = make_key_of_this_host();
   if (!found) return std::nullopt;
-  const Descriptor note(
-      open(stand_in_note(*found, configuration).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  const Descriptor note(open(stand_in_note(found->file.parent_path(), configuration).c_str(),
+                             O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   return key_at_home(configuration).value_or(*found);  // Another process may have made that before the note was there.
 }
 

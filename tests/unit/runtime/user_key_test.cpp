@@ -220,6 +220,15 @@ TEST_F(HostKeyTest, MovesOnceIntoTheHomeThatItStoodInFor) {
   });
 }
 
+TEST_F(HostKeyTest, NeverReturnsOnceAnotherHostHasGivenTheHomeAKey) {
+  on_a_bare_host(0, [] {
+    const Key first = find_user_key().key;
+    write_key("/var/tmp/home/.config/taketurns/key");
+    ASSERT_TRUE(fs::remove(find_user_key().file));
+    EXPECT_NE(find_user_key().key.bytes, first.bytes);
+  });
+}
+
 TEST_F(HostKeyTest, SaysWhatToSetIfNothingCanBeWritten) {
   on_a_bare_host(MS_RDONLY, [] {
     EXPECT_THAT([] { find_user_key(); }, throws_error(ErrorCode::invalid_argument, "set TAKETURNS_KEY"));
