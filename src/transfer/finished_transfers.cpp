@@ -26,9 +26,7 @@ void FinishedTransfers::consider(const Statement& asker) {
   if (!reader_) reader_.emplace(loop_, handlers_);
   const auto receipt = std::make_shared<std::optional<Receipt>>();
   reader_->run([this, asker, receipt] { *receipt = receipt_for(asker); },
-               [this, asker, receipt] {
-                 if (*receipt) check(asker, **receipt);
-               });
+               [this, asker, receipt] { *receipt ? check(asker, **receipt) : note(asker, Answer::Kind::unknown); });
 }
 
 Answer FinishedTransfers::answer_for(const Statement& asker) const {

@@ -49,6 +49,11 @@ class FileSender final : private TransferEnd::Owner {
     reader_.run([this, contents] { confirm(contents.end(), DigestKind::fingerprint); }, [this] { end({}); });
   }
 
+  // The stream would wait out its timeout to tell the receiver that the end is acknowledged.
+  void on_peer_gone() override {
+    if (phase_ == Phase::end_queued && stream_->acknowledged().ended) end({});
+  }
+
   /// This runs on the file thread.
   void confirm(const Cursor& place, DigestKind kind) {
     source_.confirm(place, kind);
@@ -60,7 +65,6 @@ class FileSender final : private TransferEnd::Owner {
     end_.set_stream_options(options, [this] { advance(); });
     options.resume_from = resume_from;
     options.checks_source = true;
-    options.awaits_confirmation = false;
     stream_.reset();
     stream_ = end_.transport().open_sender(options_.to, stream_name(options_.name), std::move(options));
   }

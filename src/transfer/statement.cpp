@@ -31,7 +31,7 @@ std::optional<Statement> find_statement(std::string_view text) {
     if (problem != std::errc{} || !text.starts_with(' ')) return std::nullopt;
     text.remove_prefix(1);
   }
-  if (kind > static_cast<uint64_t>(Answer::Kind::changed)) return std::nullopt;
+  if (kind > static_cast<uint64_t>(Answer::Kind::leaving)) return std::nullopt;
   found.answer.kind = static_cast<Answer::Kind>(kind);
   found.name = text;
   return found;

@@ -12,9 +12,11 @@ namespace taketurns::transfer {
 struct Answer {
   enum class Kind : uint8_t {
     none,
+    unknown,   ///< It cannot answer for that transfer.
     checking,  ///< Its folder has finished that transfer, and it is reading the file again.
     intact,    ///< The file has the size that the other end stated, and `digest`.
     changed,   ///< The file is missing or unreadable, or is not as it was.
+    leaving,   ///< It has finished its own transfer, and answers for no other.
   };
 
   uint64_t run = 0;  ///< That of the end which it is meant for.

@@ -13,9 +13,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTellingCheckInterval = 5ms;
 constexpr Duration kBriefTelling = 1s;
-/// After its last words, an end stays for this long. A sender that has missed them asks again a few times meanwhile.
-constexpr Duration kSendersLinger = 20ms;
-constexpr Duration kReceiversLinger = 150ms;
+/// After its last words, an end stays for this long, unless its peer says that it is leaving too. A sender that has
+/// missed them asks again a few times meanwhile.
+constexpr Duration kLinger = 150ms;
 /// How often a sender speaks to the receiver of another transfer. Each finished file of a batch takes a few rounds.
 constexpr Duration kIntroductionInterval = 20ms;
 
@@ -80,9 +80,14 @@ void TransferEnd::warn_if_it_lasts() {
 
 void TransferEnd::conclude(const std::optional<Error>& error) {
   if (std::exchange(concluded_, true)) return;
-  introduction_.reset();
-  if (error) error_ = explained(*error);
-  if (!error && owner_.stream().state() != StreamState::finished) return loop_.stop();  // A peer would attach in vain.
+  if (error) {
+    introduction_.reset();
+    error_ = explained(*error);
+  } else if (owner_.stream().state() != StreamState::finished) {
+    return loop_.stop();  // If this end stayed, a peer could attach to it in vain.
+  } else if (role_ == Role::sender) {
+    introduction_->offer(to_);
+  }
   stop_once_told(transport().now());
 }
 
@@ -104,18 +109,25 @@ Error TransferEnd::explained(const Error& error) const {
 }
 
 Statement TransferEnd::own_statement() const {
+  if (concluded_) return {id_, run_, 0, {.kind = Answer::Kind::leaving}, options_.name};
   return {id_, run_, owner_.file_size(), other_ ? finished_.answer_for(*other_) : Answer{}, options_.name};
 }
 
 void TransferEnd::hear(const Statement& other) {
+  // Both leave at once, since an end that is killed after its peer has left cannot finish when it is run again.
+  const bool is_leaving = other.answer.kind == Answer::Kind::leaving;
+  if (concluded_ && is_leaving && other.transfer == id_) loop_.stop();
+  if (concluded_ || is_leaving) return;
   if (other.transfer == id_) return other_.reset();
   other_ = other;
   finished_.consider(other);
   Stream& stream = owner_.stream();
   if (stream.state() != StreamState::opening && stream.state() != StreamState::stalled) return;
   const Answer answer = other.answer.run == run_ ? other.answer : Answer{};
-  if (answer.is_progress() || finished_.answer_for(other).is_progress()) stream.restart_timeout();
+  const Answer own_answer = finished_.answer_for(other);
+  if (answer.is_progress() || own_answer.is_progress()) stream.restart_timeout();
   if (answer.kind == Answer::Kind::intact) owner_.on_peers_file({owner_.file_size(), answer.digest});
+  if (answer.kind == Answer::Kind::unknown && own_answer.kind == Answer::Kind::unknown) owner_.on_peer_gone();
 }
 
 void TransferEnd::look_for_peer() {
@@ -132,8 +144,7 @@ void TransferEnd::stop_once_told(Time since) {
   const bool is_brief = now < since + kBriefTelling;
   const bool is_worth_waiting = peer.peer_heard ? role_ == Role::sender : has_earlier_end_;
   if (!peer.is_telling_peer || !(is_brief || is_worth_waiting)) {
-    const Duration linger = role_ == Role::sender ? kSendersLinger : kReceiversLinger;
-    return transport().call_at(now + linger, [this] { loop_.stop(); });
+    return transport().call_at(now + kLinger, [this] { loop_.stop(); });
   }
   if (error_ && !is_brief && !std::exchange(has_warned_of_telling_, true)) {
     options_.on_warning(fmt::format("the transfer has failed, and this end waits up to {} to tell the other",

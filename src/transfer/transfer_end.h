@@ -23,6 +23,8 @@ class TransferEnd {
     /// The peer has gone on to another transfer, and has just found its file of this one to be so.
     /// The call is repeated for as long as that peer is heard.
     virtual void on_peers_file(const Contents& contents) = 0;
+    /// An end of another transfer is heard in place of the peer, and cannot answer for it.
+    virtual void on_peer_gone() {}
 
    protected:
     ~Owner() = default;
@@ -84,7 +86,7 @@ class TransferEnd {
   const Error out_of_memory_{ErrorCode::system, "out of memory"};
   std::atomic<bool> lacks_memory_ = false;
   FinishedTransfers finished_;
-  std::optional<Introduction> introduction_;  // Until this end has concluded.
+  std::optional<Introduction> introduction_;  // Unless this end has failed.
   std::optional<Statement> other_;            // Of the last other transfer that was heard since this one's own peer.
   bool has_earlier_end_ = false;
   std::optional<std::tuple<uint64_t, StreamState, std::string>> reported_;

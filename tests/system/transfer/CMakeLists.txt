@@ -16,6 +16,7 @@ foreach(script IN ITEMS
         finished-send-succeeds-while-another-file-is-received guides-loop-succeeds-after-a-failed-transfer
         old-name-overwrites-a-finished-transfer restored-states-let-recv-overwrite-an-edit
         pause-during-the-peers-restart-fences-a-lone-sender pause-fences-a-first-receiver
+        sender-leaves-before-a-killed-receiver-returns
         late-replacement-gets-the-wrong-file-of-a-batch
         source-replaced-by-rename-passes state-and-key-are-open-to-other-users unread-output-stops-the-transfer)
   taketurns_reproducer(transfer transfer/${script}.py)
