@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-"""F2 and F4: in a batch on one address, `recv` is killed in the 150 ms for which it stays after a whole file, and is
+"""F2 and F4: in a batch on one address, `recv` is killed just as its sender exits after delivering a whole file, and is
 run again, as the manual says. The sender's loop has gone on to the next file. The finished `recv` waits its whole
 timeout, refuses that sender, and exits 1 with `diverged` although its output is whole and confirmed. The next `send`
 fails with `diverged` too. CONTROL=1 does not kill it."""
