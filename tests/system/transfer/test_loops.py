@@ -1,14 +1,11 @@
 """The manual's loops over several files, with one address and one state folder at each end."""
 
-import contextlib
 import os
 import random
 import shutil
-import signal
-import subprocess
 import time
 
-from harness import PATIENCE, PROGRAM, kill
+from harness import kill
 from transfer_test import TransferTest, flip_byte
 
 
@@ -107,37 +104,27 @@ class Loops(TransferTest):
         kill(receiver)
         self.catches_up("recv", "send")
 
-    def start_loop(self, end, names):
-        at = "{}:{}".format(*self.transfer.listen)
-        own = {"send": f'--to {at} "$f"', "recv": f'--listen {at} --out "$f.copy"'}[end]
-        script = f'for f; do "$0" {end} --key key --name "$f" --state {end}-state {own} || exit; done'
-        options = {"cwd": self.transfer.folder, "stdout": subprocess.DEVNULL, "start_new_session": True}
-        loop = subprocess.Popen(["sh", "-c", script, PROGRAM, *names], stderr=subprocess.PIPE, text=True, **options)
-        self.addCleanup(self.kill_loop, loop)
-        return loop
-
-    @staticmethod
-    def kill_loop(loop):
-        if loop.returncode is None:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(loop.pid, signal.SIGKILL)
-            loop.communicate(timeout=PATIENCE)
-
     def test_loops_that_are_killed_at_random_finish(self):
         names, draw = [f"file-{number}" for number in range(8)], random.Random()
-        for name in names:
-            self.at(name)
-        loops = {end: self.start_loop(end, names) for end in ("send", "recv")}
-        for _ in range(12):
-            time.sleep(draw.uniform(0, 0.8))
-            end = draw.choice(list(loops))
-            os.killpg(loops[end].pid, signal.SIGSTOP)
-            if self.transfer.out.exists():  # After the last file the other loop ends, and can answer no more.
-                os.killpg(loops[end].pid, signal.SIGCONT)
-                break
-            self.kill_loop(loops[end])
-            loops[end] = self.start_loop(end, names)
-        for loop in loops.values():
-            self.succeeds(loop)
+        left, running, kills = {}, {}, 0
+
+        def start(end, remaining):
+            left[end] = remaining[1:]
+            running[end] = getattr(self.at(remaining[0]), end)()
+
+        for end in ("send", "recv"):
+            start(end, names)
+        while running:
+            time.sleep(0.005)
+            end = draw.choice(list(running))
+            if running[end].poll() is not None:
+                self.succeeds(running.pop(end))
+                if left[end]:
+                    start(end, left[end])
+            # Once both are at the last file, the other loop may end, and can then answer no more.
+            elif any(left.values()) and kills < 12 and draw.random() < 0.02:
+                kill(running[end])
+                kills += 1
+                start(end, names)
         for name in names:
             self.assertEqual(self.at(name).out.read_bytes(), self.transfer.source.read_bytes())
