@@ -34,6 +34,7 @@ void run_report(const ReportOptions& options) {
     fmt::print(text, "wrote the whole run's record and figures into {}\n", first.string());
   }
   const std::filesystem::path page = options.folders.front() / "report.html";
+  require_replaceable(page);
   write_file(page, page_html(report));
   fmt::print(text, "wrote {}\n", page.string());
   if (options.picture.empty()) return;

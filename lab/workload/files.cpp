@@ -71,4 +71,11 @@ Descriptor lock_folder(const std::filesystem::path& folder) {
   return lock;
 }
 
+bool begins_as(const std::filesystem::path& file, std::string_view start) {
+  std::string found(start.size(), '\0');
+  std::ifstream stream(file, std::ios::binary);
+  stream.read(found.data(), std::ssize(found));
+  return stream.is_open() && !stream.bad() && start.starts_with(found.substr(0, found.find('\0')));
+}
+
 }  // namespace taketurns

@@ -19,4 +19,7 @@ void make_folder(const std::filesystem::path& folder);
 /// Creates the folder if needed, and locks other runs out of it until the result is closed.
 Descriptor lock_folder(const std::filesystem::path& folder);
 
+/// Whether the file begins with `start`, as far as it goes. A power cut can leave a new one short, or with zeros.
+bool begins_as(const std::filesystem::path& file, std::string_view start);
+
 }  // namespace taketurns

@@ -145,12 +145,7 @@ void write_logs(const std::filesystem::path& run_folder, const Logs& logs) {
   }
 }
 
-bool holds_log(const std::filesystem::path& file) {
-  std::string start(kHeader.size(), '\0');  // A power cut can leave a new log short, or with zeros.
-  std::ifstream stream(file, std::ios::binary);
-  stream.read(start.data(), std::ssize(start));
-  return stream.is_open() && !stream.bad() && kHeader.starts_with(start.substr(0, start.find('\0')));
-}
+bool holds_log(const std::filesystem::path& file) { return begins_as(file, kHeader); }
 
 WorkerLog read_log(const std::filesystem::path& run_folder, WorkerId worker, LogEnd end) {
   const std::filesystem::path path = log_path(run_folder, worker);

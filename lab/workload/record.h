@@ -87,4 +87,7 @@ Run load_whole_run(std::span<const std::filesystem::path> folders);
 /// Throws the error for a file that has the name of a result, but may be the user's.
 [[noreturn]] void refuse_to_overwrite(const std::filesystem::path& file);
 
+/// Throws that error if a file has the name of one of a run's results, but does not begin as that does.
+void require_replaceable(const std::filesystem::path& result);
+
 }  // namespace taketurns

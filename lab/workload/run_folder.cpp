@@ -15,8 +15,22 @@ namespace taketurns {
 namespace {
 
 constexpr std::array<std::string_view, 3> kModes = {"sim", "software", "kernel"};
-constexpr std::array kResults = {"law.txt",      "bounds.csv", "bursts.csv", "flows.csv",
-                                 "figures.json", "host.json",  "links.csv",  "report.html"};
+/// Each result's name, and how every release begins it.
+constexpr std::pair<std::string_view, std::string_view> kResults[] = {
+    {"law.txt", "steepness="},
+    {"bounds.csv", "job,iteration,status,slowdown,"},
+    {"bursts.csv", "job,iteration,step,compute_start,"},
+    {"flows.csv", "job,source,target,start,end"},
+    {"figures.json", "{\n \"record_faults\": "},
+    {"host.json", "{\n \"run\": \""},
+    {"links.csv", "time,link,utilization,queue,drops,"},
+    {"report.html", R"(<!DOCTYPE html>
+<html lang="en">
+<head>
+<meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'; script-src)"},
+};
 /// The key in run.json for the checksum of the scenario.toml that the run wrote. It is null if the file is the user's.
 constexpr const char* kWrittenScenario = "written_scenario";
 /// The key for the size and checksum of the shared_text() that was played. Release 0.2 and earlier wrote none.
@@ -104,7 +118,8 @@ std::optional<Json> earlier_run(const std::filesystem::path& folder) {
 /// The results and logs that are in the folder. Throws unless an earlier run wrote them all.
 std::vector<std::filesystem::path> earlier_files(const std::filesystem::path& folder, bool holds_run) {
   std::vector<std::filesystem::path> files;
-  for (const char* name : kResults) {
+  for (const auto& [name, start] : kResults) {
+    require_replaceable(folder / name);
     if (std::filesystem::exists(folder / name)) files.push_back(folder / name);
   }
   if (std::filesystem::is_directory(folder / "logs")) {
@@ -172,6 +187,12 @@ void refuse_to_overwrite(const std::filesystem::path& file) {
   throw Error(
       ErrorCode::invalid_argument,
       fmt::format("{} is not from an earlier run, and would be overwritten. Choose another folder.", file.string()));
+}
+
+void require_replaceable(const std::filesystem::path& result) {
+  for (const auto& [name, start] : kResults) {
+    if (result.filename() == name && exists(result) && !begins_as(result, start)) refuse_to_overwrite(result);
+  }
 }
 
 std::string shared_text(std::string_view scenario_text) {

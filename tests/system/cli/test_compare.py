@@ -68,3 +68,17 @@ def test_only_an_earlier_estimate_is_replaced(tmp_path, text):
     refused = subprocess.run(command, capture_output=True, text=True, timeout=600, check=False)
     assert refused.returncode != 0 and "estimate.json is not from an earlier run" in refused.stderr
     assert (tmp_path / "estimate.json").read_text() == text and (tmp_path / "everybody/figures.json").exists()
+
+
+@pytest.mark.parametrize("name", ["host.json", "law.txt", "links.csv", "figures.json", "report.html"])
+def test_a_folder_with_an_earlier_run_keeps_the_users_files(tmp_path, name):
+    file = tmp_path / "jobs.toml"
+    file.write_text(SCENARIO)
+    play, report = ("sim", file, "--out", tmp_path, "--law", ""), ("report", tmp_path)
+    for command in (play, report, report, play):
+        taketurns(*command)
+    (tmp_path / name).write_text("precious")
+    for command in (play, report) if name == "report.html" else (play,):
+        with pytest.raises(subprocess.CalledProcessError):
+            taketurns(*command)
+        assert (tmp_path / name).read_text() == "precious"
