@@ -1,8 +1,7 @@
 #!/bin/bash
-# B1, S4, S7: a seekable sender follows the manual, and answers a seek with extend_digest. Its stream began under release
-# 0.2, both ends are upgraded, and the sender restarts behind the receiver. Its digest cannot match the CRC, so its first run
-# fails. The receiver must keep waiting, and the second run must resume.
-# The control begins the stream on this build.
+# B1, S4, S7: a seekable sender follows the manual, and answers a seek with extend_digest. Its stream began under
+# release 0.2, both ends are upgraded, and the sender restarts behind the receiver. It fails with `diverged`, although
+# no byte differs, since its digest cannot match the CRC. The control begins the stream on this build.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import os, sys, taketurns as tt
@@ -28,7 +27,6 @@ while True:
         before = b"".join(records[:count])
         sender.seek(tt.Cursor(count, len(before), endpoint.extend_digest(0, before)))
     except tt.Error as error:
-        if sys.argv[1] == "try" and not CONTROL and "is now its saved one" in str(error): sys.exit(3)
         sys.exit(verdict(True, f"with the same bytes: {type(error).__name__}: {error}"))
 J
 cat >receiver.py <<'J'
@@ -50,6 +48,6 @@ first sender.py crash || exit 2
 touch note-sender-is-dead
 wait
 new receiver.py resume 2>/dev/null &
-new sender.py try || new sender.py resume
+new sender.py resume
 wait
 conclude

@@ -1,7 +1,7 @@
 #!/bin/bash
 # B1, S4, S5: one endpoint sends the same log to two replicas. The first stream began under release 0.2, and the second
-# after the upgrade. At a restart both stand at the same record, and the sender checks its source as the manual says.
-# The new stream's check must pass. The control begins both streams on this build, and then both checks must.
+# after the upgrade. At a restart both stand at the same record, and the sender checks its source as the manual says. It
+# must match the new stream's digest, and never the old one's CRC. The control begins both streams on this build.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >job.py <<'J'
 import sys, threading, taketurns as tt
@@ -20,7 +20,7 @@ try:
     with tt.Endpoint(key, state_folder="sender") as endpoint:
         senders = [endpoint.open_sender(f"127.0.0.1:{name}", name, durable=True, seekable=True) for name in replicas]
         matches = [endpoint.extend_digest(0, b"".join(records[:s.queued.messages])) == s.queued.digest for s in senders]
-        if step == "check": sys.exit(verdict(not all(matches[not CONTROL:]), f"the unchanged source matches each stream: {matches}"))
+        if step == "check": sys.exit(verdict(matches != [CONTROL, True], f"the unchanged source matches each stream: {matches}"))
         for sender in senders:
             for record in records[sender.queued.messages:]: sender.send(record)
             sender.flush()

@@ -1,7 +1,7 @@
 #!/bin/bash
-# A sender flushes each message, and its receiver commits only whole bursts of four. Each blocks on the other for ever.
-# Neither call has a deadline. The stream must show as stalled, with that cause, beyond its timeout. The control commits
-# every message.
+# A sender flushes each message, and its receiver commits only whole bursts of four, so each blocks on the other. Both
+# calls have long deadlines of their own. The stream must show as stalled, with that cause, beyond its timeout. The
+# control commits every message.
 . "$(dirname "$0")/../lib/jobs.sh"
 "$TAKETURNS" keygen >key || exit 2
 cat >job.py <<'J'
@@ -12,14 +12,14 @@ endpoint = tt.Endpoint(tt.Key.from_file("key"), f"127.0.0.1:{7000 + rank}")
 if rank == 1:
     stream = endpoint.open_receiver("s", timeout=2)
     while True:
-        message = stream.receive()
+        message = stream.receive(timeout=40)
         tell("received")
         if CONTROL or message.end.messages % 4 == 0: stream.commit(message.end)
 stream = endpoint.open_sender("127.0.0.1:7001", "s", timeout=2)
 stream.send(b"step")
 hear("received", 10)
 try:
-    stream.flush()
+    stream.flush(timeout=40)
     verdict(False, "the flush succeeded")
 except KeyboardInterrupt:
     state, cause = stream.status.state, stream.status.stall_cause

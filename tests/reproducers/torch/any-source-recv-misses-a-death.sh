@@ -1,9 +1,9 @@
 #!/bin/bash
 # A parameter server receives from any rank, and one of its two workers is killed. The other waits for the server's answer.
-# The server should raise a silence later, which is 2 s here. CONTROL=1 names the source of each receive.
+# The silence is 20 s here. CONTROL=1 names the source of each receive.
 . "$(dirname "$0")/../lib/bridge.sh"
 hosts 3
-export TAKETURNS_SILENCE=2s
+export TAKETURNS_SILENCE=20s
 cat > job.py <<'J'
 import signal, torch
 from bridge import *

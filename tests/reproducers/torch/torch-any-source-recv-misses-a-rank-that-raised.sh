@@ -1,23 +1,22 @@
 #!/bin/bash
 # A server takes one message from each of two workers, from any source, and then answers both. One worker raises an
-# exception instead of sending, and exits. Nobody can send any more, so the others should name that worker
-# at the timeout. The control kills that worker.
+# exception instead of sending, and exits. Nobody can send any more, so the others should name that worker within
+# seconds, and not at the timeout. The control names the sources.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
-import datetime, os, signal, sys, time, torch, torch.distributed as dist
+import datetime, os, sys, time, torch, torch.distributed as dist
 from check import *
-dist.init_process_group(os.environ["BACKEND"], timeout=datetime.timedelta(seconds=8))
+dist.init_process_group(os.environ["BACKEND"], timeout=datetime.timedelta(seconds=25))
 rank, tensor = dist.get_rank(), torch.zeros(4)
 dist.barrier()
 began = time.monotonic()
 if rank == 2:
     time.sleep(0.5)
-    if CONTROL: os.kill(os.getpid(), signal.SIGKILL)
     sys.tracebacklimit = 0
     raise ValueError("a worker's own error")
 try:
     if rank == 0:
-        for worker in [dist.recv(tensor) for _ in range(2)]: dist.send(tensor, worker)
+        for worker in [dist.recv(tensor, source if CONTROL else None) for source in (1, 2)]: dist.send(tensor, worker)
     else:
         dist.send(tensor, 0)
         dist.recv(tensor, 0)

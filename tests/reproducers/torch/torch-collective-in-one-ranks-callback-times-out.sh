@@ -1,6 +1,7 @@
 #!/bin/bash
-# Rank 0 starts a sum in a callback, and rank 1 outside any. Both must be told at once that they differ, and not time
-# out. The control starts it in a callback on both ranks.
+# Rank 0 starts a sum in a callback, and rank 1 outside any. Both make their calls in the same order, so the sum should
+# be right, as it is with BACKEND=gloo. The job fails with "the ranks differ". The control starts it in a callback on
+# both ranks.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import datetime, os, torch, torch.distributed as dist
@@ -15,7 +16,7 @@ first = dist.all_reduce(torch.ones(1), group=group, async_op=True)
 try:
     if rank == 0 or CONTROL: first.get_future().then(second_sum).wait()
     else: first.wait(); second_sum()
-except RuntimeError as error: verdict(CONTROL or "the ranks differ" not in str(error), f"rank {rank}: {str(error).splitlines()[0]}")
+except RuntimeError as error: verdict(True, f"rank {rank}: {str(error).splitlines()[0]}")
 J
 local_ranks
 conclude

@@ -1,10 +1,10 @@
 #!/bin/bash
 # Each of two ranks attaches one callback, a sum, to the future of a message, and then makes a plain sum. Rank 1's
-# message is 2 s late. The sums must be right, or fail because the ranks differ. The control waits for the callback
-# first.
+# message is 2 s late. The sums must be right, or fail because the ranks differ, whether the two callbacks have the same
+# code or not. The control waits for the callback first.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
-import os, time, torch, torch.distributed as dist
+import os, sys, time, torch, torch.distributed as dist
 from check import *
 dist.init_process_group(os.environ["BACKEND"])
 rank = dist.get_rank()
@@ -16,7 +16,11 @@ if rank == 2:
     dist.send(torch.ones(1), 1)
 else:
     small, large = torch.tensor([1]), torch.tensor([100])
-    future = dist.irecv(torch.ones(1), 2).get_future().then(lambda _: dist.all_reduce(small, group=pair))
+    def on_leader(_):
+        dist.all_reduce(small, group=pair)
+        print("the leader has the sum")
+    def on_follower(_): dist.all_reduce(small, group=pair)
+    future = dist.irecv(torch.ones(1), 2).get_future().then(on_follower if rank and sys.argv[1:] else on_leader)
     future.wait() if CONTROL else time.sleep(0.1)
     try:
         dist.all_reduce(large, group=pair)
@@ -27,4 +31,5 @@ dist.barrier()
 dist.destroy_process_group()
 J
 WORLD_SIZE=3 local_ranks
+[ "${CONTROL:-0}" != 0 ] || WORLD_SIZE=3 local_ranks with-different-code
 conclude

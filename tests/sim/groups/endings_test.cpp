@@ -345,15 +345,27 @@ TEST(DeathsWithAllNeighbours, ShowInALargeGroupToARankThatWaitsForTheDeadOne) {
   EXPECT_THAT(job.error_of(0), HasSubstr("rank 27 at"));
 }
 
-// Once this is fixed, the error must come within 2 s.
 TEST(OpenBug, ADeathWithAllNeighboursShowsLateToAStrangerInALargeGroup) {
   EndingJob job(70);
   job.kill_all_but(0);
   job.receive_from(0, 27);
   job.pass(2s);
-  EXPECT_FALSE(job.outcomes[0].time);
+  const bool has_shown = job.outcomes[0].time.has_value();
   job.pass(kTimeout);
   EXPECT_THAT(job.error_of(0), HasSubstr("rank 27"));
+  expect_known_fault(!has_shown, job.error_of(0));
+}
+
+TEST(OpenBug, ADeathBeforeJoiningShowsLate) {
+  SimulatedJob job(4, 1, {.timeout = kTimeout, .silence = kSilence, .all_listening = true});
+  job.hosts[1].kill();
+  job.refuses = [](int rank) { return rank == 1; };
+  job.all_reduce_except(1, 10);
+  job.pass(2s);
+  const bool has_shown = job.outcomes[0].time.has_value();
+  job.pass(kSilence);
+  EXPECT_THAT(job.error_of(0), HasSubstr("rank 1"));
+  expect_known_fault(!has_shown, job.error_of(0));
 }
 
 TEST(DeathsWithAllNeighbours, ShowAfterOneSilenceHoweverManyWentUnseen) {

@@ -1,8 +1,10 @@
 // The plans on whole simulated endpoints: their answers, their memory, and what they do to a fabric and to other jobs.
+#include <fmt/format.h>
 #include <malloc.h>
 
 #include "plans/random_shapes.h"
 #include "plans/training_job.h"
+#include "support/known_fault.h"
 
 namespace taketurns::collective {
 namespace {
@@ -99,10 +101,13 @@ INSTANTIATE_TEST_SUITE_P(
 constexpr ClusterOptions kOneUplink{
     .nic_rate = Rate::bits_per_second(1e9), .mtu = Bytes(4000), .uplink_rate = Rate::bits_per_second(1e9)};
 
-// With equal shares, their bursts would go on overlapping, and take almost twice as long as alone.
-TEST_P(EveryShape, TakesTurnsWithItsLike) {
+// With equal shares, two jobs' bursts would go on overlapping, and take almost twice as long as alone.
+constexpr double kStretchInTurns = 1.25;
+
+/// How many times longer than alone the bursts of the slower of two such jobs take, once they have settled.
+double stretch_beside_its_like(const JobShape& shape) {
   Cluster cluster(kOneUplink);
-  std::array jobs{TrainingJob(cluster, GetParam()), TrainingJob(cluster, GetParam())};
+  std::array jobs{TrainingJob(cluster, shape), TrainingJob(cluster, shape)};
   jobs[0].start(40ms, 4);
   jobs[0].await(4);
   const Duration alone = std::exchange(jobs[0].bursts, {}).back();
@@ -111,10 +116,16 @@ TEST_P(EveryShape, TakesTurnsWithItsLike) {
     job.start(2 * alone, 24);
     cluster.pass(alone / 20);
   }
-  for (TrainingJob& job : jobs) {
-    job.await(24);
-    EXPECT_LT(to_seconds(job.mean_burst(16, 24)) / to_seconds(alone), 1.25);
-  }
+  for (TrainingJob& job : jobs) job.await(24);
+  return to_seconds(std::max(jobs[0].mean_burst(16, 24), jobs[1].mean_burst(16, 24))) / to_seconds(alone);
+}
+
+TEST_P(EveryShape, TakesTurnsWithItsLike) { EXPECT_LT(stretch_beside_its_like(GetParam()), kStretchInTurns); }
+
+TEST(Cluster, OpenBugJobsOfManySmallCallsKeepOverlapping) {
+  const double stretch = stretch_beside_its_like({.hosts_per_rack = 2, .size = 100'000, .calls = 12});
+  expect_known_fault(stretch >= kStretchInTurns, fmt::format("bursts take {:.2f} times as long as alone", stretch),
+                     Shows::by_chance);
 }
 
 // Its 16 flows carry as much as the ring's one, so with equal shares the two end together.

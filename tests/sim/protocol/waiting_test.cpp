@@ -1,5 +1,6 @@
 // Waits for a disk or an application: each gets through, or shows a stall and then fails with its cause.
 #include "protocol/two_machines.h"
+#include "support/known_fault.h"
 
 namespace taketurns {
 namespace {
@@ -199,6 +200,19 @@ class FlushBetweenCommits : public Waits {
     for (const auto& message : std::span(messages).first(messages.size() - 1)) sender->send({message});
     return flushes(messages.back());
   }
+  bool flushes_each_of_a_batch() {
+    return std::ranges::all_of(messages, [this](const auto& message) { return flushes(message); });
+  }
+  /// Each flush should succeed. One that does not must at least fail at the timeout, and say why.
+  bool fails_a_flush_of_a_batch() {
+    const bool is_stuck = !flushes_each_of_a_batch();
+    if (is_stuck) {
+      bed.run_for(2s);
+      EXPECT_THAT(error_of(*sender), HasSubstr("queued again"));
+      EXPECT_EQ(sender->acknowledged(), Cursor{});
+    }
+    return is_stuck;
+  }
 
   ReceiveStream* receiver = &b.open_receiver({kHasty});
   Cursor received;
@@ -208,19 +222,41 @@ TEST_F(FlushBetweenCommits, IsAcknowledgedByTheSendersOwnHistory) {
   hand_over_a_batch();
   commit();
   rerun();
-  for (const std::vector<std::byte>& message : messages) EXPECT_TRUE(flushes(message));
+  EXPECT_TRUE(flushes_each_of_a_batch());
 }
 
-TEST_F(FlushBetweenCommits, FailsAtTheTimeoutAndSaysWhyIfTheSenderHasLostItsHistory) {
+TEST_F(FlushBetweenCommits, OpenBugFailsIfTheSenderHasLostItsHistory) {
   hand_over_a_batch();
   commit();
+  restart_on_empty_disk();
+  expect_known_fault(fails_a_flush_of_a_batch(), "a flush of the right bytes fails");
+}
+
+TEST_F(FlushBetweenCommits, OpenBugFailsIfTheSenderNeverHeardOfTheCommit) {
+  hand_over_a_batch();
   a.host.kill();
-  a.host.disk().replace({});
+  commit();
   rerun();
+  expect_known_fault(fails_a_flush_of_a_batch(), "a flush of the right bytes fails");
+}
+
+TEST_F(FlushBetweenCommits, OpenBugFailsTowardARestartedReceiver) {
+  hand_over_a_batch();
+  a.host.kill();
+  commit();
+  restart_receiver();
+  rerun();
+  expect_known_fault(fails_a_flush_of_a_batch(), "a flush of the right bytes fails");
+}
+
+TEST_F(FlushBetweenCommits, OpenBugFailsIfASlowReceiversCommitPassesIt) {
+  hand_over_a_batch();
+  a.restart();
+  sender = &a.open_sender(b, kHasty);
   EXPECT_FALSE(flushes(messages[0]));
-  bed.run_for(2s);
-  EXPECT_THAT(error_of(*sender), HasSubstr("queued again"));
-  EXPECT_EQ(sender->acknowledged(), Cursor{});
+  commit();
+  bed.run_for(450ms);
+  expect_known_fault(sender->acknowledged().messages != 1, "the commit does not end the flush");
 }
 
 TEST_F(FlushBetweenCommits, EndsAtTheNextOneThoughTheSenderNeverHeardOfIt) {
@@ -272,14 +308,14 @@ TEST_F(FlushBeforeAnEmptyMessage, IsCheckedIfThatIsTheLastCommit) {
   hand_over_a_batch();
   commit();
   commit_unheard({{}}, true);
-  EXPECT_TRUE(flushes_a_batch());
+  EXPECT_TRUE(flushes_each_of_a_batch());
 }
 
 TEST_F(FlushBeforeAnEmptyMessage, IsCheckedIfOtherCommitsFollow) {
   hand_over_a_batch();
   commit();
   commit_unheard(empty_first, true);
-  EXPECT_TRUE(flushes_a_batch());
+  EXPECT_TRUE(flushes_each_of_a_batch());
 }
 
 TEST_F(FlushBeforeAnEmptyMessage, IsCheckedIfOnlyEmptyOnesWereAcknowledged) {
@@ -288,8 +324,7 @@ TEST_F(FlushBeforeAnEmptyMessage, IsCheckedIfOnlyEmptyOnesWereAcknowledged) {
   for (int i = 0; i < 3; ++i) received = receiver->receive().value().end;
   commit();
   commit_unheard(empty_first, true);
-  for (int i = 0; i < 2; ++i) sender->send({});
-  EXPECT_TRUE(flushes({}));
+  for (int i = 0; i < 3; ++i) EXPECT_TRUE(flushes({}));
 }
 
 TEST_F(FlushBeforeAnEmptyMessage, IsCheckedAgainAfterASecondRestart) {
@@ -302,7 +337,7 @@ TEST_F(FlushBeforeAnEmptyMessage, IsCheckedAgainAfterASecondRestart) {
   bed.run_for(50ms);
   ASSERT_EQ(sender->acknowledged(), received);
   rerun();
-  EXPECT_TRUE(flushes_a_batch());
+  EXPECT_TRUE(flushes_each_of_a_batch());
 }
 
 TEST_F(FlushBetweenCommits, IsNotAcknowledgedIfTheReceiverHasOtherBytesThanThatHistory) {
