@@ -384,11 +384,11 @@ def check_failures(name, record):
             for begin, end in paused[nodes[role]]
         ):
             excused = True
-            report("KNOWN: fenced with no successor, after a pause (S4; K3.1, K3.2)", event)
+            report("KNOWN: fenced with no successor, after a pause (S4)", event)
         elif "queued again enough" in event["text"] and all(harmed(node, START, time) for node in both):
             excused = True
             stuck.add(spec["name"])
-            report("KNOWN: a sender cannot flush after both ends lost state (S6; K3.8)", event)
+            report("KNOWN: a sender cannot flush after both ends lost state (S6)", event)
         elif code in ("PeerRestartedError", "AbortedError") and spec["kind"] == "ephemeral":
             # A sender that has failed goes on saying so for a second, also to a receiver that opens meanwhile.
             excused = (
@@ -889,7 +889,7 @@ for (name, _), record in by_file.items():
             code = event["text"].split(": ")[1]
             totals[f"transfer errors: {code}"] += 1
             if code == "fenced" and overlaps(paused[event["node"]], time - PLAN["stream_timeout"], time):
-                report("KNOWN: a transfer was fenced with no successor (F2; K3.1, K3.2)", event)
+                report("KNOWN: a transfer was fenced with no successor (F2)", event)
             elif code in ("storage", "aborted") and overlaps(
                 sick_disks(nodes), time - PLAN["stream_timeout"] - 1, time
             ):
