@@ -56,6 +56,7 @@ void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place)
 void Communicator::give_up_place(CallOrder::Id place) {
   held_since_.reset();
   order_.give_up(place);
+  succession_.on_change();
   check_held_calls();
 }
 
@@ -76,6 +77,7 @@ bool Communicator::withdraw(uint64_t id) {
 }
 
 void Communicator::abort(std::string_view reason) {
+  succession_.stop_awaiting_newcomers();
   membership_.fail(Error(ErrorCode::aborted, fmt::format("{} aborted the group: {}", membership_.name(rank_), reason)));
 }
 
@@ -121,7 +123,7 @@ std::optional<Progress> Communicator::progress() const {
     const uint64_t held = std::min(held_at_stop_, mismatched_collective(*stopped_).value_or(UINT64_MAX));
     return Progress{held, std::min(held, scheduler_.passed())};
   }
-  if (!scheduler_.is_empty() || order_.first_held() != nullptr) return std::nullopt;
+  if (!scheduler_.is_empty() || !order_.is_empty()) return std::nullopt;
   return Progress{scheduler_.succeeded(), scheduler_.succeeded()};
 }
 
@@ -177,6 +179,7 @@ void Communicator::check_held_calls() {
 void Communicator::stop(const Error& error) {
   if (stopped_) return;
   stopped_ = error;
+  if (error.code() == ErrorCode::aborted) succession_.stop_awaiting_newcomers();
   meter_.on_stopped();
   held_at_stop_ = scheduler_.closing();
   ids_in_doubt_ = scheduler_.closing_ids();

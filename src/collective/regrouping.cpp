@@ -45,7 +45,7 @@ void Regrouping::review() {
   }
   Communicator& latest = generations_.back();
   if (latest.membership().has_joined()) {
-    hand_over();
+    is_probation_ ? change(&latest, {}) : hand_over();
   } else if (const std::optional<Error>& failure = latest.membership().failure()) {
     environment_.transport.awake() < last_try_ ? change(&latest, {}) : end(*failure);
   }
@@ -73,6 +73,7 @@ void Regrouping::open(const Succession::Next& next) {
     joined_.change.previous_ranks.push_back(is_first || !member.previous ? previous : earlier[previous]);
   }
   joined_.options = next.options;
+  is_probation_ = next.charter.is_probation();
   reports_.clear();
   joined_.communicator = &generations_.emplace_back(
       environment_, next.options,

@@ -51,6 +51,7 @@ class Regrouping {
   std::optional<Application> application_;
   std::optional<Succession::Outcome> outcome_;
   std::list<Communicator> generations_;
+  bool is_probation_ = false;  // As Charter::is_probation(), for the latest of those.
   Joined joined_{};
   std::vector<std::function<void()>> reports_;
   Time last_try_ = kNever;  // A join that fails after this is not followed by another.

@@ -1,5 +1,7 @@
 #include "membership/agreement.h"
 
+#include <algorithm>
+
 namespace taketurns::collective {
 namespace {
 
@@ -12,7 +14,8 @@ uint32_t lowest_of(const RankSet& ranks) {
 
 }  // namespace
 
-Agreement::Agreement(int rank, int size) : rank_(rank), all_(first_ranks(size)) {
+Agreement::Agreement(int rank, int size, Standing standing)
+    : rank_(rank), all_(first_ranks(size)), standing_(std::move(standing)) {
   assert(rank >= 0 && rank < size && size <= kMaxRanksToChange);
   known_.size = size;
 }
@@ -20,17 +23,29 @@ Agreement::Agreement(int rank, int size) : rank_(rank), all_(first_ranks(size)) 
 void Agreement::request(const Request& request) {
   assert(!is_ready_ && request.progress.passed <= request.progress.held);
   is_ready_ = true;
-  blamed_ = request.blamed;
-  untried_ = request.untried;
+  for (const int rank : ranks_in(request.unreached)) known_.add_cut({rank_, static_cast<uint32_t>(rank)});
   known_.ready.set(rank_);
   known_.excluded |= request.excluded;
   known_.progress.merge(request.progress);
   known_.wanted = std::min(known_.wanted, request.newcomers);
 }
 
+void Agreement::set_applicants(const std::vector<Newcomer>& applicants) {
+  for (Newcomer applicant : applicants) {
+    applicant.sponsor = rank_;
+    known_.add_applicant(applicant);
+  }
+  for (Newcomer& known : known_.applicants) {
+    const bool asks = std::ranges::any_of(applicants, [&](const Newcomer& each) { return each.is(known); });
+    if (asks ? !known.is_silent() : known.is_silent() || known.sponsor != rank_) continue;
+    ++known.lapses;
+    known.sponsor = rank_;
+  }
+}
+
 bool Agreement::is_majority(const RankSet& ranks, const RankSet& discounted) const {
-  const RankSet electorate = ranks | (all_ & ~discounted);
-  const size_t twice = 2 * ranks.count();
+  const RankSet electorate = (ranks | (all_ & ~discounted)) & ~standing_.on_probation;
+  const size_t twice = 2 * (ranks & electorate).count();
   return twice > electorate.count() || (twice > 0 && twice == electorate.count() && ranks[lowest_of(electorate)]);
 }
 
@@ -75,16 +90,12 @@ void Agreement::lead() {
 }
 
 std::optional<Decision> Agreement::make_proposal() const {
-  if (awaits_newcomers_ && known_.applicants.size() < known_.wanted) return std::nullopt;
-  Decision proposal{present(), known_.applicants, known_.progress.held, known_.progress.passed > 0};
-  proposal.newcomers.resize(std::min<size_t>(proposal.newcomers.size(), known_.wanted));
-  if (!blamed_ || !present()[*blamed_]) return proposal;
-  if (!untried_[*blamed_] && untried_.any()) {
-    proposal.survivors &= ~untried_;
-  } else if (may_be_quorum(present().reset(*blamed_))) {
-    proposal.survivors.reset(*blamed_);
-  }
-  return proposal;
+  std::vector<Newcomer> newcomers = known_.applicants;
+  std::erase_if(newcomers, std::mem_fn(&Newcomer::is_silent));
+  if (!known_.is_impatient && newcomers.size() < known_.wanted) return std::nullopt;
+  newcomers.resize(std::min<size_t>(newcomers.size(), known_.wanted));
+  return Decision{without_cuts(present(), known_.cuts, standing_), newcomers, known_.progress.held,
+                  known_.progress.passed > 0};
 }
 
 // The ballot is the highest that this rank has heard of, so no vote breaks a promise.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "membership/knowledge.h"
+#include "membership/cuts.h"
 
 namespace taketurns::collective {
 
@@ -21,13 +21,10 @@ class Agreement {
     Progress progress;
     RankSet excluded;
     uint32_t newcomers = 0;
-    /// The group failed for this rank's silence. Although most ranks may hear it, this one would propose to drop it.
-    std::optional<int> blamed;
-    /// The newcomers, if no collective has succeeded with them. They are dropped in place of a blamed member.
-    RankSet untried;
+    RankSet unreached;  // This rank and any of these cannot both go on.
   };
 
-  Agreement(int rank, int size);
+  Agreement(int rank, int size, Standing standing = {});
 
   // Follow any of these with advance().
   void request(const Request& request);
@@ -41,8 +38,9 @@ class Agreement {
   void on_left(int rank) { known_.left.set(rank); }
   /// This may be wrong, and may be taken back.
   void set_lost(int rank, bool is_lost) { lost_[rank] = is_lost; }
-  void add_applicant(const Newcomer& applicant) { known_.add_applicant(applicant); }
-  void stop_awaiting_newcomers() { awaits_newcomers_ = false; }
+  /// These are all that are asking this rank now.
+  void set_applicants(const std::vector<Newcomer>& applicants);
+  void stop_awaiting_newcomers() { known_.is_impatient = true; }
 
   void advance();
   void withdraw() { end(Status::withdrawn); }
@@ -75,14 +73,12 @@ class Agreement {
 
   uint32_t rank_;
   RankSet all_;
+  Standing standing_;
   Knowledge known_;
   RankSet lost_;
   RankSet cleared_;
   RankSet bypassed_;
-  std::optional<int> blamed_;
-  RankSet untried_;
   bool is_ready_ = false;
-  bool awaits_newcomers_ = true;
   bool has_accepted_ = false;
   Status status_ = Status::open;
 };

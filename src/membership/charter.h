@@ -13,10 +13,11 @@ struct Charter {
     Address address;                   // As in GroupOptions::members.
     std::string name;                  // As in GroupOptions::member_names, or empty.
     std::optional<uint32_t> previous;  // Its rank in the last generation.
+    uint64_t admitted = 0;             // The generation that took it in, or zero for a founder.
 
     static void fields(auto& self, auto& codec) {
       std::string_view name = self.name;
-      codec(self.card, self.address, name, self.previous);
+      codec(self.card, self.address, name, self.previous, self.admitted);
       codec.require(self.previous.value_or(0) < kMaxRanksToChange);
       if constexpr (requires { self.name = name; }) self.name = name;
     }
@@ -30,7 +31,11 @@ struct Charter {
   // The rest does not travel.
   /// Members that gave the change up after they had been proposed, as far as this rank knows.
   std::vector<int> absentees;
+  RankSet cut_before;  // As in Standing.
 
+  /// Whether it has just taken newcomers in. They may be dead already, so they have no vote, and no program sees this
+  /// generation. It is changed again at once, and keeps its number unless that loses a rank.
+  bool is_probation() const { return !members.empty() && members.front().previous && !members.back().previous; }
   Charter next(const Decision& decision) const;
   /// Replaces the rank, the list and the generation in the options of the last generation, or of a newcomer.
   GroupOptions options_for(int rank, GroupOptions options) const;

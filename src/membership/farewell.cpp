@@ -12,6 +12,7 @@ namespace {
 // A stream's error quotes its peer's reason after this.
 constexpr std::string_view kQuote = " says: ";
 constexpr std::string_view kFailed = "group error ";
+constexpr std::string_view kBlamed = " of rank ";
 constexpr std::string_view kLeft = "left the group at collective ";
 constexpr std::string_view kMismatch = "the ranks differ in collective ";
 constexpr std::string_view kSeparator = ": ";
@@ -39,15 +40,21 @@ std::string shortened(std::string text, size_t limit) {
 std::string to_reason(const Farewell& farewell) {
   const auto* failure = std::get_if<Error>(&farewell);
   if (failure == nullptr) return fmt::format("{}{}", kLeft, std::get<uint64_t>(farewell));
-  return shortened(fmt::format("{}{}{}{}", kFailed, static_cast<int>(failure->code()), kSeparator, failure->what()),
-                   Reset::kMaxReason);
+  const std::span<const int> ranks = failure->failed_ranks();
+  const std::string blame = ranks.empty() ? "" : fmt::format("{}{}", kBlamed, ranks.front());
+  return shortened(
+      fmt::format("{}{}{}{}{}", kFailed, static_cast<int>(failure->code()), blame, kSeparator, failure->what()),
+      Reset::kMaxReason);
 }
 
 std::optional<Farewell> parse_farewell(std::string_view reason) {
   if (const std::optional<uint64_t> collectives = take_number(reason, kLeft)) return *collectives;
   const std::optional<uint64_t> code = take_number(reason, kFailed);
+  std::vector<int> ranks;
+  if (const auto rank = take_number(reason, kBlamed); rank && *rank <= INT32_MAX)
+    ranks.push_back(static_cast<int>(*rank));
   if (!code || !reason.starts_with(kSeparator)) return std::nullopt;
-  return Error(static_cast<ErrorCode>(*code), std::string(reason.substr(kSeparator.size())));
+  return Error(static_cast<ErrorCode>(*code), std::string(reason.substr(kSeparator.size())), ranks);
 }
 
 std::optional<Farewell> find_farewell(const Error& stream_error) {

@@ -55,11 +55,21 @@ Gossip::Contact& Gossip::adopt(int rank) {
 }
 
 // A rank drops what it is sent before it knows of this generation, so its first message says what it really has.
-void Gossip::on_heard(int rank, const Knowledge& knowledge) {
+void Gossip::on_heard(int rank, Knowledge knowledge) {
   Contact& contact = adopt(rank);
   if (!std::exchange(contact.is_heard, true) || contact.headline < headline_of(knowledge))
     contact.headline = headline_of(knowledge);
+  // The wishes of a rank that gave up during a cut must not end the others' wait for its replacement.
+  if (knowledge.left[rank]) {
+    knowledge.wanted = kMaxNewcomers;
+    knowledge.is_impatient = false;
+  }
   agreement_.hear(knowledge);
+}
+
+bool Gossip::has_reached(int rank, Time since) {
+  if (!contacts_.contains(rank)) subscription_.watch(rank, Watch::probe);
+  return environment_.monitor.links().contact(process_of(rank)).reached > since;
 }
 
 // The others warn only the witness that the charter names.

@@ -19,7 +19,9 @@ class Gossip {
   Gossip(Environment& environment, const Roster& roster, const Charter& charter, bool trusts_closed_ports,
          Agreement& agreement, std::function<void()> on_change);
 
-  void on_heard(int rank, const Knowledge& knowledge);
+  void on_heard(int rank, Knowledge knowledge);
+  /// Probes the rank from now on. Returns whether probes have passed both ways after that time.
+  bool has_reached(int rank, Time since);
   /// Tells the agreement which dead ranks' connections have ended without a warning.
   void clear_the_dead();
   /// Puts a warning ahead of the end of this process's connections with the ranks that it has voted without.

@@ -29,7 +29,7 @@ void code_set(Decoder& codec, RankSet& set, uint32_t size) {
 
 void code(auto& codec, auto& self) {
   codec(self.size, self.progress, self.wanted, self.ballot, self.proposed, self.proposal.collectives,
-        self.proposal.has_joined, self.is_decided);
+        self.proposal.has_joined, self.is_decided, self.is_impatient);
   codec.require(self.size <= kMaxRanksToChange && self.wanted <= kMaxNewcomers && self.proposed <= self.ballot &&
                 std::max(self.ballot.leader, self.proposed.leader) < self.size &&
                 (!self.is_decided || self.is_accepting()));
@@ -38,6 +38,7 @@ void code(auto& codec, auto& self) {
     code_set(codec, *set, self.size);
   }
   for (auto* list : {&self.applicants, &self.proposal.newcomers}) code_list(codec, *list, kMaxNewcomers);
+  code_list(codec, self.cuts, kMaxCuts);
 }
 
 }  // namespace
@@ -62,9 +63,16 @@ void Knowledge::add_applicant(const Newcomer& applicant) {
   if (place == applicants.end() || place->card.id != applicant.card.id) {
     applicants.insert(place, applicant);
     if (applicants.size() > kMaxNewcomers) applicants.pop_back();
-  } else if (place->ticket < applicant.ticket) {
+  } else if (std::tie(place->ticket, place->lapses, place->sponsor) <
+             std::tie(applicant.ticket, applicant.lapses, applicant.sponsor)) {
     *place = applicant;
   }
+}
+
+void Knowledge::add_cut(const Cut& cut) {
+  const auto place = std::ranges::lower_bound(cuts, cut);
+  if (place == cuts.end() || *place != cut) cuts.insert(place, cut);
+  if (cuts.size() > kMaxCuts) cuts.pop_back();
 }
 
 void Knowledge::merge(const Knowledge& other) {
@@ -76,6 +84,8 @@ void Knowledge::merge(const Knowledge& other) {
   progress.merge(other.progress);
   wanted = std::min(wanted, other.wanted);
   for (const Newcomer& applicant : other.applicants) add_applicant(applicant);
+  is_impatient |= other.is_impatient;
+  for (const Cut& cut : other.cuts) add_cut(cut);
   if (is_decided) return;
 
   const std::pair stage(ballot, is_accepting());
@@ -97,7 +107,7 @@ void Knowledge::merge(const Knowledge& other) {
 
 Blob encode(const Knowledge& knowledge) {
   const size_t newcomers = knowledge.applicants.size() + knowledge.proposal.newcomers.size();
-  Blob bytes(128 + 8 * size_t{knowledge.size} + 2 * sizeof(Newcomer) * newcomers);
+  Blob bytes(128 + 8 * size_t{knowledge.size} + 2 * sizeof(Newcomer) * newcomers + sizeof(Cut) * knowledge.cuts.size());
   Encoder output(bytes);
   code(output, knowledge);
   assert(output.ok());

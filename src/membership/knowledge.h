@@ -10,6 +10,7 @@ namespace taketurns::collective {
 /// With these, any Knowledge fits in one of the monitor's messages.
 inline constexpr int kMaxRanksToChange = 4096;
 inline constexpr int kMaxNewcomers = 128;
+inline constexpr size_t kMaxCuts = 1024;
 
 using RankSet = std::bitset<kMaxRanksToChange>;
 
@@ -22,10 +23,28 @@ struct Newcomer {
   Address address;
   uint64_t ticket = 0;   // It tells this request from the process's others.
   uint32_t sponsor = 0;  // The rank that it has asked.
+  uint64_t lapses = 0;   // It grows each time that it falls silent, and each time that it is heard again.
 
-  bool operator==(const Newcomer& other) const { return card.id == other.card.id && ticket == other.ticket; }
+  bool is(const Newcomer& other) const { return card.id == other.card.id && ticket == other.ticket; }
+  bool is_silent() const { return lapses % 2 != 0; }
+  bool operator==(const Newcomer& other) const { return is(other) && lapses == other.lapses; }
 
-  static void fields(auto& self, auto& codec) { codec(self.card, self.address, self.ticket, self.sponsor); }
+  static void fields(auto& self, auto& codec) {
+    codec(self.card, self.address, self.ticket, self.sponsor, self.lapses);
+  }
+};
+
+/// One rank has found, as it asked for the change, that it cannot reach another.
+struct Cut {
+  uint32_t from = 0;
+  uint32_t to = 0;
+
+  auto operator<=>(const Cut&) const = default;
+
+  static void fields(auto& self, auto& codec) {
+    codec(self.from, self.to);
+    codec.require(std::max(self.from, self.to) < kMaxRanksToChange);
+  }
 };
 
 /// How far one rank has come, or several. The counts include the join.
@@ -78,8 +97,12 @@ struct Knowledge {
   RankSet votes;  // For `ballot`: its promises until it has a proposal, and then those who have accepted that.
   bool is_decided = false;
 
+  bool is_impatient = false;  // Some rank waits for no further applicants.
+  std::vector<Cut> cuts;      // In order.
+
   bool is_accepting() const { return ballot.round > 0 && proposed == ballot; }
   void add_applicant(const Newcomer& applicant);
+  void add_cut(const Cut& cut);
   /// The sizes must be equal.
   void merge(const Knowledge& other);
   bool operator==(const Knowledge&) const = default;

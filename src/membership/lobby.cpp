@@ -51,7 +51,6 @@ Lobby::Lobby(PeerMonitor& monitor) : monitor_(monitor) {
 }
 
 uint64_t Lobby::enter(const Ticket& ticket, Callbacks callbacks) {
-  if (ticket.generation) latest_generations_[ticket.name] = *ticket.generation;
   serials_[{ticket.name, ticket.generation, ticket.rank}] = ++last_serial_;
   open_.emplace(last_serial_, Entry{ticket, std::move(callbacks)});
   return last_serial_;

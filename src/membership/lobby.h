@@ -73,6 +73,8 @@ class Lobby {
   uint64_t enter(const Ticket& ticket, Callbacks callbacks);
   /// From now on, ranks that ask for the group get its farewell. A second call does nothing.
   void leave(uint64_t serial, const std::string& farewell);
+  /// Ranks that ask for an earlier one that is not open are turned away.
+  void set_latest_generation(const std::string& name, uint64_t generation) { latest_generations_[name] = generation; }
   Registry& registry() { return registry_; }
   size_t open_groups() const { return open_.size(); }
   Series& series_of(const Ticket& ticket) { return series_[{ticket.name, ticket.list, ticket.rank}]; }

@@ -53,6 +53,8 @@ Meeting::Meeting(Environment& environment, const Roster& roster, const GroupOpti
       own_{environment.monitor.card()},
       timer_(roster.transport, [this] { greet_all(); }) {
   if (!trusts_closed_ports_) own_.card.witness = {};
+  if (options.generation && (charter != nullptr || roster.size() > 1))
+    environment.lobby.set_latest_generation(options.name, *options.generation);
   if (roster.size() == 1) return;
   for (const int rank : first_neighbours(roster.rank, roster.size())) guests_[rank];
   timer_.fire_by(began_);
@@ -144,7 +146,8 @@ Blob Meeting::greeting_for(int rank) const {
                          .sender_is_new = series_.is_new(),
                          .partner_is_new = series_.is_new(rank),
                          .has_begun = series_.has_begun(),
-                         .farewell = series_.last_farewell()});
+                         .farewell = series_.last_farewell(),
+                         .challenge = guests_.at(rank).challenge});
 }
 
 Blob Meeting::on_greeting(const Greeting& greeting, const Address& from, bool is_reply) {
@@ -152,13 +155,14 @@ Blob Meeting::on_greeting(const Greeting& greeting, const Address& from, bool is
   if (!guests_.contains(rank)) return {};
   Guest& guest = guests_.at(rank);
   if (greeting.is_refusal()) {
-    if (greeting.met == own_.serial) on_refusal(rank, greeting.farewell);
+    if (greeting.met != own_.serial) return {};
+    greeting.challenge != 0 ? void(guest.challenge = greeting.challenge) : on_refusal(rank, greeting.farewell);
     return {};
   }
+  if (!is_reply && is_for_later_group(greeting)) return {};
   if (const std::optional<Seat> seat = seat_of(rank)) {
     if (seat->card.id == greeting.seat.card.id) return seat->is(greeting.seat) ? greeting_for(rank) : Blob();
-    const std::optional<std::string> reason = callbacks_.on_claimed(rank);
-    return reason ? encode(greeting.refusal(*reason)) : Blob();
+    return on_claim(greeting);
   }
   guest.heard_from = from;
   guest.last_heard = roster_.transport.awake();
@@ -167,6 +171,24 @@ Blob Meeting::on_greeting(const Greeting& greeting, const Address& from, bool is
   guest.stranger_since = std::min(guest.stranger_since, roster_.transport.awake());
   if (!guest.seat && roster_.transport.awake() >= guest.stranger_since + kTimeToAnswer) callbacks_.on_stranger(rank);
   return greeting_for(rank);
+}
+
+// A process of this job that has another list and another address is no second holder of the rank.
+bool Meeting::is_for_later_group(const Greeting& greeting) const {
+  const auto known = environment_.known_cards.find(greeting.listed);
+  return greeting.list != ticket_.list && !is_same(greeting.listed, roster_.members[greeting.from]) &&
+         known != environment_.known_cards.end() && known->second.id == greeting.seat.card.id;
+}
+
+Blob Meeting::on_claim(const Greeting& greeting) {
+  const auto rank = static_cast<int>(greeting.from);
+  if (const uint64_t challenge = (own_.card.id + 2 * own_.serial) | 1; greeting.challenge != challenge) {
+    Greeting refusal = greeting.refusal("");
+    refusal.challenge = challenge;
+    return encode(refusal);
+  }
+  const std::optional<std::string> reason = callbacks_.on_claimed(rank);
+  return reason ? encode(greeting.refusal(*reason)) : Blob();
 }
 
 Blob Meeting::admit(const Greeting& greeting, Guest& guest) {

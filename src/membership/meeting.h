@@ -53,6 +53,7 @@ class Meeting {
     std::optional<Address> heard_from;
     Time last_heard = Time::min();
     Time stranger_since = kNever;
+    uint64_t challenge = 0;  // Its latest.
   };
 
   bool has_met_any() const;
@@ -60,6 +61,8 @@ class Meeting {
   void check_missing(int rank);
   Blob greeting_for(int rank) const;
   Blob on_greeting(const Greeting& greeting, const Address& from, bool is_reply);
+  bool is_for_later_group(const Greeting& greeting) const;
+  Blob on_claim(const Greeting& greeting);
   Blob admit(const Greeting& greeting, Guest& guest);
   void on_refusal(int rank, std::string_view reason);
   void on_notice(const Seat& seat, int sender, const Notice& notice);

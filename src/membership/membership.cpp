@@ -64,6 +64,7 @@ Membership::Membership(Environment& environment, const GroupOptions& options, co
                 .on_stranger = std::bind_front(&Membership::on_stranger, this),
                 .on_missing =
                     [this](int rank, bool has_ended) {
+                      complaints_.suspect(rank);
                       has_ended ? record_death(rank, end_of(rank))
                                 : time_out({ErrorCode::peer_silent, describe_unreached(rank), {rank}});
                     }}),
@@ -78,8 +79,9 @@ Membership::Membership(Environment& environment, const GroupOptions& options, co
 
 void Membership::watch_known_processes(const Charter* charter) {
   if (charter != nullptr) {
-    subscription_.believe_earlier_news();
-    for (int rank = 0; rank < roster_.size(); ++rank) {
+    // The newcomers come last. Their applications have disproved all earlier news of them.
+    for (int rank = roster_.size() - 1; rank >= 0; --rank) {
+      if (charter->members[rank].previous) subscription_.believe_earlier_news();
       if (rank != roster_.rank) subscription_.add(rank, charter->members[rank].card);
     }
     for (const int rank : meeting_.unmet()) subscription_.watch(rank, Watch::neighbour);
@@ -149,7 +151,11 @@ void Membership::fail(const Error& error) {
 void Membership::fail_alone(const Error& error) {
   if (failure_) return;
   failure_ = explain(error);
-  if (!error.failed_ranks().empty()) blamed_ = error.failed_ranks().front();
+  for (const int rank : error.failed_ranks()) {
+    for (const int suspect : rank == roster_.rank ? neighbours_.unanswering() : std::vector{rank})
+      complaints_.suspect(suspect);
+  }
+  complaints_.on_failure(roster_.transport.awake(), roster_.silence);
   meeting_.on_ended();
   if (has_left(roster_.rank)) return;
   if (error.code() == ErrorCode::peer_restarted && !claims_.empty())
@@ -210,6 +216,7 @@ void Membership::on_peer_change(int rank, PeerState state) {
 // Without a witness, a rank that has finished and exited cannot be told from one that is frozen or cut off. If it is
 // one of those, it fails the group itself when it hears of its death.
 void Membership::on_unreachable(int rank, bool may_have_ended) {
+  complaints_.suspect(rank);
   const Error error = silence_of(rank);
   has_joined() && may_have_ended ? record_death(rank, error) : time_out(error);
 }
@@ -221,7 +228,7 @@ void Membership::on_stream_failed(int peer, const Error& error) {
   if (farewell && std::holds_alternative<uint64_t>(*farewell)) record_departure(peer, std::get<uint64_t>(*farewell));
   if (has_left(peer)) return;
   fail_after_grace(
-      farewell ? std::get<Error>(*farewell)
+      farewell ? as_told_by(peer, std::get<Error>(*farewell))
                : Error(error.code(), fmt::format("{} lost {}: {}", name(roster_.rank), name(peer), error.what())));
 }
 
@@ -229,9 +236,11 @@ void Membership::on_stream_stuck(int peer, bool has_opened) {
   neighbours_.watch_briefly(peer);
   if (!has_opened) return;
   subscription_.expect(peer);
+  if (is_reached(peer)) complaints_.on_stalled(peer, roster_.transport.awake());
   // A stream shows a stall late, so the probes tell when a rank that can only dial out was last dialled.
   const Time dialled = environment_.monitor.links().contact(seat_of(peer).value().card.id).dialled;
   if (has_joined() && is_reached(peer) && dialled + roster_.silence <= roster_.transport.awake()) {
+    complaints_.on_blocked(peer);
     time_out({ErrorCode::peer_silent,
               fmt::format("{} is dead or cut off: {} has been unable to dial it for {}", describe(peer),
                           name(roster_.rank), to_string(roster_.silence)),
@@ -244,13 +253,33 @@ bool Membership::is_reached(int rank) const {
   return is_present(rank) && reached + PeerMonitor::kSilentAfter >= roster_.transport.awake();
 }
 
+bool Membership::is_hearsay(int sender, const Error& error) const {
+  if (error.code() != ErrorCode::peer_silent || error.failed_ranks().empty()) return false;
+  const int blamed = error.failed_ranks().front();
+  const PeerState state = subscription_.state(sender);
+  return blamed != sender && !has_died(blamed) &&
+         (has_died(sender) || state == PeerState::lost || (state == PeerState::silent && !is_reached(sender)));
+}
+
+Error Membership::as_told_by(int sender, const Error& error) const {
+  const std::span<const int> blamed = error.failed_ranks();
+  if (blamed.empty() || blamed.front() >= roster_.size()) return {error.code(), error.what()};
+  if (!is_hearsay(sender, error)) return error;
+  return {error.code(),
+          fmt::format("{} is cut off: it has not heard {}, and has missed the probes of {}", name(sender),
+                      name(blamed.front()), name(roster_.rank)),
+          {sender}};
+}
+
 // The monitor judges a rank that does not answer it. This is for one whose probes pass, but whose data does not.
 void Membership::on_stream_blocked(int peer, const std::string& cause) {
   if (!is_reached(peer)) return;
+  complaints_.on_blocked(peer);
   if (!has_joined()) return time_out({ErrorCode::peer_silent, describe_unreached(peer), {peer}});
-  time_out(
-      {ErrorCode::peer_silent, fmt::format("{} is cut off from {}, whose data has not reached it for {}: {}",
-                                           describe(peer), name(roster_.rank), to_string(roster_.silence), cause)});
+  time_out({ErrorCode::peer_silent,
+            fmt::format("{} is cut off from {}, whose data has not reached it for {}: {}", describe(peer),
+                        name(roster_.rank), to_string(roster_.silence), cause),
+            {peer}});
 }
 
 void Membership::on_notice(const Seat& seat, int sender, const Notice& notice) {
@@ -270,9 +299,9 @@ void Membership::on_notice(const Seat& seat, int sender, const Notice& notice) {
       return neighbours_.on_heir();
     case Kind::failure:
       callbacks_.on_passed(notice.number);
-      return fail(error_in(notice));
+      return fail(as_told_by(sender, error_in(notice)));
     case Kind::timed_out:
-      return time_out(error_in(notice));
+      return time_out(as_told_by(sender, error_in(notice)));
     case Kind::departure:
       if (notice.rank == sender && !has_left(roster_.rank)) {
         neighbours_.tell(sender, {Kind::heir});
@@ -280,6 +309,7 @@ void Membership::on_notice(const Seat& seat, int sender, const Notice& notice) {
       }
       return record_departure(notice.rank, notice.number);
     case Kind::death:
+      if (is_hearsay(sender, error_in(notice))) return;
       return record_death(notice.rank, error_in(notice), notice.number);
     default:
       return inquiry_.on_notice(notice);
@@ -289,13 +319,17 @@ void Membership::on_notice(const Seat& seat, int sender, const Notice& notice) {
 void Membership::on_farewell(int rank, const Farewell& farewell) {
   neighbours_.dismiss(rank);
   const auto* failure = std::get_if<Error>(&farewell);
-  if (failure != nullptr) fail(*failure);
+  if (failure != nullptr) fail(as_told_by(rank, *failure));
   record_departure(rank, failure != nullptr ? 0 : std::get<uint64_t>(farewell));
 }
 
 void Membership::check_deadlines() {
   const Time now = roster_.transport.awake();
-  for (const auto& [rank, due] : claims_) now < due ? timer_.fire_by(due) : subscription_.report_replaced(rank);
+  for (const auto& [rank, due] : claims_) {
+    const Time reached = environment_.monitor.links().contact(seat_of(rank).value().card.id).reached;
+    if (now < due) timer_.fire_by(due);
+    if (now >= due && reached + PeerMonitor::kSilentAfter < due) subscription_.report_replaced(rank);
+  }
   if (pending_failure_) {
     const auto& [due, error] = *pending_failure_;
     now < due ? timer_.fire_by(due) : has_left(roster_.rank) ? void() : fail(error);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "membership/channels.h"
+#include "membership/complaints.h"
 #include "membership/inquiry.h"
 
 namespace taketurns::collective {
@@ -37,8 +38,7 @@ class Membership : public Attendance {
   const Roster& roster() const { return roster_; }
   bool is_about_to_fail() const { return pending_failure_.has_value(); }
   const std::optional<Error>& failure() const { return failure_; }
-  /// The rank that the failure is first of all blamed on.
-  std::optional<int> blamed() const { return blamed_; }
+  const Complaints& complaints() const { return complaints_; }
   /// The ranks that have left after joining.
   const std::vector<int>& said_goodbye() const { return said_goodbye_; }
   /// Adds the failed ranks to an error, and the first loss in the whole job unless it is about that already.
@@ -78,6 +78,10 @@ class Membership : public Attendance {
   std::optional<Seat> seat_of(int rank) const;
   /// Whether probes have lately passed both ways.
   bool is_reached(int rank) const;
+  /// Whether the sender blames another rank for a silence, although it does not hear this one either.
+  bool is_hearsay(int sender, const Error& error) const;
+  /// Returns the failure that another rank tells of, or blames that one if it is hearsay.
+  Error as_told_by(int sender, const Error& error) const;
   /// Such as "rank 3 at 10.0.0.4:7000".
   std::string describe(int rank) const;
   /// Explains why the rank has never answered.
@@ -125,7 +129,7 @@ class Membership : public Attendance {
   Time refusing_until_ = Time::min();  // By then, such a process has been told.
   std::optional<std::pair<Time, Error>> pending_failure_;
   std::optional<Error> failure_;
-  std::optional<int> blamed_;
+  Complaints complaints_;
   std::vector<int> said_goodbye_;
 };
 

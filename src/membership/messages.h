@@ -36,6 +36,8 @@ struct Greeting {
   std::string_view farewell;
   /// The sender is no member, and asks to become one. The serial is then its Newcomer::ticket.
   bool is_application = false;
+  /// A second process that claims a rank must show that it lives. It is refused with this, and repeats it from then on.
+  uint64_t challenge = 0;
 
   bool is_refusal() const { return seat.serial == 0; }
   Greeting refusal(std::string_view reason) const {
@@ -46,7 +48,7 @@ struct Greeting {
     auto& witness = self.seat.card.witness;
     codec(self.name, self.generation, self.list, self.from, self.to, witness.id, witness.port, self.seat.serial,
           self.listed, self.earlier, self.partner, self.met, self.sender_is_new, self.partner_is_new, self.has_begun,
-          self.farewell, self.is_application);
+          self.farewell, self.is_application, self.challenge);
     codec.require(self.name.size() <= kMaxGroupNameLength && self.from <= INT32_MAX && self.to <= INT32_MAX);
   }
 };

@@ -43,6 +43,7 @@ uint64_t Registry::tell(const Voter& from, PeerId process, int rank, ByteSpan kn
 
 void Registry::on_application(const Greeting& greeting, const Address& from) {
   forget_silent_applicants();
+  if (std::ranges::count(used_tickets_, std::pair(greeting.seat.card.id, greeting.seat.serial)) > 0) return;
   const Address address = is_wildcard(greeting.listed) ? from.with_port(greeting.listed.port) : greeting.listed;
   applicants_[{std::string(greeting.name), address}] = {{greeting.seat.card, address, greeting.seat.serial},
                                                         monitor_.now()};
@@ -63,7 +64,9 @@ std::vector<Newcomer> Registry::applicants(const std::string& name) {
 }
 
 void Registry::forget(const Newcomer& applicant) {
-  std::erase_if(applicants_, [&](const auto& entry) { return entry.second.newcomer == applicant; });
+  std::erase_if(applicants_, [&](const auto& entry) { return entry.second.newcomer.is(applicant); });
+  used_tickets_.emplace_back(applicant.card.id, applicant.ticket);
+  if (used_tickets_.size() > kMaxRemembered) used_tickets_.pop_front();
 }
 
 void Registry::welcome(const Newcomer& newcomer, int rank, ByteSpan charter) {

@@ -59,6 +59,7 @@ class Registry {
   std::map<Voter, OnKnowledge> voters_;
   std::map<Voter, Blob> last_knowledge_;
   std::deque<Voter> in_order_of_leaving_;
+  std::deque<std::pair<PeerId, uint64_t>> used_tickets_;  // Greetings with these may still be on their way.
   std::map<std::pair<std::string, Address>, Applicant> applicants_;
   std::map<uint64_t, Awaited> awaited_;
   std::deque<uint64_t> given_up_;

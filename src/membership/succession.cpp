@@ -17,11 +17,24 @@ using Status = Agreement::Status;
 /// The end of a dead rank's connection may come after the news of its death, but is sent twice more within this time.
 constexpr Duration kTimeToClear = std::chrono::milliseconds(2500);
 constexpr size_t kMaxRunsOfRivals = 8;
+/// A rank that has been silent for long gets five probes within this time.
+constexpr Duration kTimeToProbe = std::chrono::seconds(1);
+
+Standing standing_in(const Charter& charter) {
+  Standing standing{.cut_before = charter.cut_before};
+  for (const Charter::Member& member : charter.members) {
+    const size_t rank = standing.admitted.size();
+    standing.on_probation[rank] = charter.is_probation() && !member.previous;
+    standing.newcomers[rank] = member.admitted == charter.generation;
+    standing.admitted.push_back(member.admitted);
+  }
+  return standing;
+}
 
 }  // namespace
 
 Succession::Ballots::Ballots(Succession& owner, const Roster& roster)
-    : agreement(roster.rank, roster.size()),
+    : agreement(roster.rank, roster.size(), standing_in(owner.charter_)),
       gossip(owner.environment_, roster, owner.charter_, owner.options_.trust_closed_ports, agreement,
              [&owner] { owner.review(); }) {}
 
@@ -61,7 +74,11 @@ void Succession::on_change() {
 void Succession::request(const ChangeOptions& change) {
   assert(!request_ && !has_ended_);
   request_ = change;
-  had_failed_ = membership_.failure().has_value();
+  on_change();
+}
+
+void Succession::stop_awaiting_newcomers() {
+  if (request_) request_->patience = {};
   on_change();
 }
 
@@ -84,14 +101,7 @@ void Succession::on_knowledge(PeerId process, int sender, const Knowledge& knowl
   timer_.fire_by(roster_.transport.awake());
 }
 
-std::vector<Newcomer> Succession::applicants() const {
-  std::vector<Newcomer> applicants = environment_.lobby.registry().applicants(roster_.name);
-  std::erase_if(applicants, [this](const Newcomer& applicant) {
-    return std::ranges::any_of(charter_.members, [&](const auto& each) { return each.card.id == applicant.card.id; });
-  });
-  for (Newcomer& applicant : applicants) applicant.sponsor = roster_.rank;
-  return applicants;
-}
+std::vector<Newcomer> Succession::applicants() const { return environment_.lobby.registry().applicants(roster_.name); }
 
 void Succession::review() {
   if (has_ended_) return;
@@ -120,21 +130,37 @@ void Succession::tell_agreement() {
   for (const int rank : membership_.said_goodbye()) agreement.on_left(rank);
   ballots_->gossip.clear_the_dead();
   if (!request_) return;
-  if (const std::optional<Progress> progress = is_ready_ ? std::nullopt : callbacks_.own_progress()) {
+  const std::optional<Progress> progress = is_ready_ ? std::nullopt : callbacks_.own_progress();
+  if (const std::optional<RankSet> unreached = progress ? probe_suspects() : std::nullopt) {
     is_ready_ = true;
     ready_since_ = roster_.transport.awake();
     RankSet excluded;
     for (const int rank : request_->excluded) excluded.set(rank);
-    RankSet untried;
-    for (int rank = 0; rank < roster_.size() && progress->passed <= 1 && charter_.members[0].previous; ++rank)
-      untried[rank] = !charter_.members[rank].previous;
-    agreement.request({*progress, excluded, static_cast<uint32_t>(request_->newcomers),
-                       excluded.none() ? membership_.blamed() : std::nullopt, untried});
+    agreement.request({*progress, excluded, static_cast<uint32_t>(request_->newcomers), *unreached});
   }
-  if (request_->newcomers == 0) return;
-  const std::optional<Error>& failure = membership_.failure();
-  if (!had_failed_ && failure && failure->code() == ErrorCode::aborted) agreement.stop_awaiting_newcomers();
-  for (const Newcomer& applicant : applicants()) agreement.add_applicant(applicant);
+  if (request_->newcomers > 0) agreement.set_applicants(applicants());
+}
+
+// A cut lies between hosts, so the other ranks of a suspect's host are probed too. They count only if it does.
+std::optional<RankSet> Succession::probe_suspects() {
+  const Time now = roster_.transport.awake();
+  const Time since = *(probing_since_ = probing_since_.value_or(now));
+  RankSet others = ballots_->agreement.present().reset(roster_.rank);
+  for (const int rank : request_->excluded) others.reset(rank);
+  RankSet unreached;
+  for (const int suspect : membership_.complaints().suspects()) {
+    if (!others[suspect] || ballots_->gossip.has_reached(suspect, since)) continue;
+    for (const int rank : ranks_in(others)) {
+      if (roster_.members[rank].host == roster_.members[suspect].host && !ballots_->gossip.has_reached(rank, since))
+        unreached.set(rank);
+    }
+  }
+  if (const Time due = since + kTimeToProbe + roster_.transport.patience(); unreached.any() && now < due) {
+    timer_.fire_by(due);
+    return std::nullopt;
+  }
+  for (const int rank : membership_.complaints().blocked()) unreached.set(rank);
+  return unreached;
 }
 
 void Succession::limit_wait_for_clearance() {
@@ -179,8 +205,13 @@ Succession::Next Succession::next() const {
   Next next{charter_.next(decision)};
   for (const int gone : ranks_in(decision.survivors & ballots_->agreement.knowledge().left))
     next.charter.absentees.push_back(new_rank(gone));
+  for (const auto& [from, to] : ballots_->agreement.knowledge().cuts) {
+    for (const uint32_t end : {from, to}) {
+      if (decision.survivors[end]) next.charter.cut_before.set(new_rank(static_cast<int>(end)));
+    }
+  }
   next.options = next.charter.options_for(rank, options_);
-  next.follows_a_join = decision.has_joined;
+  next.follows_a_join = decision.has_joined && !charter_.is_probation();
   next.options.timeout = membership_.timeout();
   for (int index = 0; index < std::ssize(decision.newcomers); ++index) {
     const Newcomer& newcomer = decision.newcomers[index];

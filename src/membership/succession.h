@@ -16,7 +16,7 @@ class Succession {
     Charter charter;
     GroupOptions options;
     std::vector<std::pair<int, Newcomer>> to_welcome;  // Each has its new rank.
-    bool follows_a_join = false;                       // As Decision::has_joined.
+    bool follows_a_join = false;                       // Some member's program has been given the generation that ends.
   };
   using Outcome = std::variant<Next, Error>;
 
@@ -38,6 +38,8 @@ class Succession {
   /// Call it when the membership or this rank's progress may have changed.
   void on_change();
   void request(const ChangeOptions& change);
+  /// A change that this rank has asked for goes ahead with the newcomers that it has.
+  void stop_awaiting_newcomers();
   /// This rank takes no further part, and ends with this error unless it has ended.
   void withdraw(const Error& error);
 
@@ -61,6 +63,8 @@ class Succession {
   void on_knowledge(PeerId process, int sender, const Knowledge& knowledge);
   void review();
   void tell_agreement();
+  /// Returns the ranks that this one cannot reach, once its probes have had their time.
+  std::optional<RankSet> probe_suspects();
   /// Returns the error to give up with, if it is time for that.
   std::optional<Error> check_deadlines();
   void limit_wait_for_clearance();
@@ -79,9 +83,9 @@ class Succession {
   std::unique_ptr<Ballots> ballots_;
   std::optional<ChangeOptions> request_;
   Time ready_since_{};
+  std::optional<Time> probing_since_;
   std::optional<Time> clearance_due_;
   bool has_entered_ = false;
-  bool had_failed_ = false;  // When this rank asked for the change.
   bool is_ready_ = false;
   bool has_ended_ = false;
 };

@@ -26,8 +26,9 @@ class Trial {
  public:
   Trial(uint64_t seed, Planted planted)
       : random_(seed), planted_(planted), size_(1 + pick(7)), has_false_silences_(random_.chance(0.7)) {
+    const RankSet on_probation = has_false_silences_ && random_.chance(0.2) ? ~first_ranks(1 + pick(size_)) : RankSet();
     for (int rank = 0; rank < size_; ++rank) {
-      ranks_.emplace_back(rank, size_);
+      ranks_.emplace_back(rank, size_, Standing{on_probation});
       held_.push_back(5 + random_.below(3));
     }
   }
@@ -55,8 +56,8 @@ class Trial {
     Agreement::Request request{.progress = {held_[rank], 5}, .newcomers = static_cast<uint32_t>(pick(3))};
     if (random_.chance(0.05)) request.excluded.set(pick(size_));
     named_ |= request.excluded;
-    if (random_.chance(0.2)) request.blamed = pick(size_);
-    if (random_.chance(0.2)) ranks_[rank].add_applicant({.card = {random_.next()}, .ticket = 1});
+    if (random_.chance(0.2)) request.unreached.set(pick(size_));
+    if (random_.chance(0.2)) ranks_[rank].set_applicants({{.card = {random_.next()}, .ticket = 1}});
     ranks_[rank].request(request);
     advance(rank);
   }
@@ -222,7 +223,8 @@ TEST(Knowledge, TheLargestFitsInOneMessage) {
   for (int rank = 0; rank < kMaxRanksToChange; rank += 2) every_other.set(rank);
   const std::vector newcomers(
       kMaxNewcomers,
-      Newcomer{{UINT64_MAX, {UINT64_MAX, UINT64_MAX}}, Address().with_port(65'535), UINT64_MAX, UINT32_MAX});
+      Newcomer{
+          {UINT64_MAX, {UINT64_MAX, UINT64_MAX}}, Address().with_port(65'535), UINT64_MAX, UINT32_MAX, UINT64_MAX});
   const Knowledge largest{kMaxRanksToChange,
                           every_other,
                           every_other,
@@ -236,7 +238,10 @@ TEST(Knowledge, TheLargestFitsInOneMessage) {
                           every_other,
                           {kMaxCount - 1},
                           {every_other, newcomers, kMaxCount},
-                          every_other};
+                          every_other,
+                          false,
+                          true,
+                          std::vector(kMaxCuts, Cut{kMaxRanksToChange - 1, kMaxRanksToChange - 1})};
   EXPECT_LT(encode(largest).size(), MessagePipe::kMaxMessageSize - 100);
   EXPECT_TRUE(parse_knowledge(encode(largest)) == largest);
 }

@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "changes/elastic_job.h"
+#include "membership/cuts.h"
 
 namespace taketurns::collective {
 namespace {
@@ -316,6 +317,84 @@ TEST(Shrink, OfTwoRanksThatCannotReachEachOtherOneIsLeftOut) {
   expect_one_group(job, all_but(5, {job.career(1).error ? 1 : 2}));
 }
 
+void expect_blame(const ElasticJob& job, int victim) {
+  for (const int host : all_but(job.size(), {victim})) {
+    const std::span<const int> ranks = job.career(host).stays.at(0).failure.value().failed_ranks();
+    EXPECT_THAT(std::vector(ranks.begin(), ranks.end()), ElementsAre(victim)) << host;
+  }
+}
+
+// TCP connections time out before the default silence, so such a rank has none by then.
+TEST(Shrink, NobodyBelievesTheDeathsThatADeafRankReports) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    ElasticJob job(4, seed, 5s, false);
+    job.pass(1s);
+    job.is_cut = [](int, int to) { return to == 3; };
+    job.pass(10s);
+    expect_one_group(job, {0, 1, 2});
+    expect_blame(job, 3);
+  }
+}
+
+TEST(Shrink, KeepsEveryRankIfTheCutHasBeenMended) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    ElasticJob job(4, seed, 5s, seed % 2 == 0);
+    job.delay = [](int) { return 3s; };
+    job.pass(1s);
+    job.separate({3});
+    job.pass(6500ms);
+    job.separate({});
+    job.pass(5s);
+    expect_one_group(job, {0, 1, 2, 3});
+    expect_blame(job, 3);
+  }
+}
+
+TEST(Shrink, DropsARankWhoseLinkPassesProbesButNoData) {
+  for (const int victim : {0, 3}) {
+    for (const bool is_both_ways : {false, true}) {
+      ElasticJob job(4);
+      job.count = 100'000;
+      job.pass(1s);
+      job.passes = [=](const sim::Datagram& datagram) {
+        const bool is_hit =
+            std::cmp_equal(datagram.to, victim) || (is_both_ways && std::cmp_equal(datagram.from, victim));
+        return !is_hit || datagram.bytes.size() < 450;
+      };
+      job.pass(10s);
+      expect_one_group(job, all_but(4, {victim}));
+    }
+  }
+}
+
+// One stalled stream does not say which of its ends is at fault, but a second one does.
+TEST(Shrink, ARankWhoseOwnDataDoesNotLeaveCostsOneOtherAtMost) {
+  ElasticJob job(5);
+  job.count = 100'000;
+  job.pass(1s);
+  job.passes = [](const sim::Datagram& datagram) { return datagram.from != 0 || datagram.bytes.size() < 450; };
+  job.pass(15s);
+  EXPECT_EQ(check_record(job.careers), "");
+  EXPECT_GE(job.working().size(), 3);
+  expect_error(job, 0, ErrorCode::excluded, "has been excluded");
+}
+
+TEST(Cuts, CostTheFewestRanksAndANewcomerBeforeAMember) {
+  const RankSet all = first_ranks(5);
+  const auto dropped = [&](const std::vector<Cut>& cuts, RankSet newcomers, const std::vector<uint64_t>& admitted) {
+    return ranks_in(all & ~without_cuts(all, cuts, {.newcomers = newcomers, .admitted = admitted}));
+  };
+  EXPECT_THAT(dropped({{3, 0}}, {}, {}), ElementsAre(0));
+  EXPECT_THAT(dropped({{5, 0}}, {}, {}), IsEmpty());
+  EXPECT_THAT(dropped({{3, 0}, {3, 1}}, {}, {}), ElementsAre(3));
+  EXPECT_THAT(dropped({{0, 2}, {0, 3}, {1, 2}, {3, 1}}, {}, {}), ElementsAre(2, 3));
+  EXPECT_THAT(dropped({{4, 0}}, {}, {0, 0, 0, 0, 2}), ElementsAre(4));
+  EXPECT_THAT(dropped({{3, 0}, {4, 0}}, 0b11000, {}), ElementsAre(3, 4));
+  EXPECT_THAT(dropped({{0, 1}, {0, 2}, {0, 4}}, 0b10000, {}), ElementsAre(0));
+}
+
 TEST(Shrink, AHealthyGroupDropsTheRanksThatAreNamed) {
   for (const std::vector<int>& ranks : {std::vector{0}, {1, 4}, {0, 1, 2, 3}, {}}) {
     ElasticJob job(5);
@@ -495,6 +574,118 @@ TEST(Grow, AnAbortEndsTheWaitForNewcomers) {
   job.abort(2, "enough");
   job.pass(500ms);
   expect_one_group(job, {0, 1, 2});
+}
+
+void grow_in_generation(ElasticJob& job, uint64_t generation, const ChangeOptions& options) {
+  job.wish = [=](int, const Stay& stay) {
+    return stay.generation == generation ? std::optional(options) : std::nullopt;
+  };
+}
+
+// The early ones are forgotten in time. The late ones are taken in, but have no vote yet.
+TEST(Grow, ApplicantsThatDieCostNoQuorum) {
+  for (const bool is_early : {true, false}) {
+    ElasticJob job(5);
+    job.pass(1s);
+    grow_in_generation(job, 1, {.newcomers = 4, .patience = 4s});
+    for (const int host : {2, 3, 4}) job.kill(host);
+    while (job.career(0).stays.size() < 2) job.pass(1ms);
+    for (const int host : {2, 3, 4}) job.join(host, 1);
+    job.pass(is_early ? 1s : 3900ms);
+    for (const int host : {2, 3, 4}) job.kill(host);
+    job.pass(is_early ? 3500ms : 8s);
+    expect_one_group(job, {0, 1});
+    EXPECT_EQ(job.career(0).stays.back().generation, is_early ? 2 : 3);
+  }
+}
+
+TEST(Grow, NewcomersHaveTheirVotesOnceTheyAreIn) {
+  ElasticJob job(3);
+  job.pass(1s);
+  for (const int host : {1, 2}) job.kill(host);
+  job.pass(2s);
+  for (const int host : {1, 2}) job.join(host, 0);
+  job.pass(1s);
+  expect_one_group(job, {0, 1, 2});
+  EXPECT_EQ(job.career(0).stays.back().generation, 2);
+  job.separate({0});
+  job.pass(5s);
+  expect_one_group(job, {1, 2});
+}
+
+TEST(Grow, AFormerMemberJoinsTheVeryNextGeneration) {
+  ElasticJob job(4);
+  grow_in_generation(job, 0, {.newcomers = 1});
+  job.pass(500ms);
+  job.separate({3});
+  job.pass(5s);
+  ASSERT_TRUE(job.career(3).ended);
+  job.separate({});
+  job.join(3, 0);
+  job.pass(1s);
+  expect_one_group(job, {0, 1, 2, 3});
+}
+
+TEST(Grow, TheFirstRankToLosePatienceEndsTheWait) {
+  ElasticJob job(4);
+  job.delay = [](int host) { return host == 0 ? 8s : 0s; };
+  grow_in_generation(job, 0, {.newcomers = 1});
+  job.pass(job.options().timeout + 1s);
+  expect_one_group(job, {0, 1, 2, 3});
+}
+
+TEST(Grow, AnAbortEndsTheWaitInAGroupThatHasFailedAlready) {
+  ElasticJob job(3);
+  job.delay = [](int) { return 1s; };
+  grow_in_generation(job, 0, {.newcomers = 1});
+  job.pass(500ms);
+  job.abort(1, "the first failure");
+  job.pass(2s);
+  EXPECT_THAT(job.working(), IsEmpty());
+  job.abort(2, "enough");
+  job.pass(1s);
+  expect_one_group(job, {0, 1, 2});
+}
+
+TEST(Grow, ALateGreetingDoesNotListAUsedTicketAgain) {
+  SimulatedJob job(1);
+  job.hosts[0].run([&] {
+    Registry& registry = job.process(0).environment.lobby.registry();
+    const Greeting greeting{.name = "world", .seat = {{7}, 1}, .is_application = true};
+    registry.on_application(greeting, Address::ipv4(1, 1));
+    registry.forget(registry.applicants("world").at(0));
+    registry.on_application(greeting, Address::ipv4(1, 1));
+    EXPECT_THAT(registry.applicants("world"), IsEmpty());
+  });
+  job.pass(1ms);
+}
+
+TEST(Shrink, TurnsAwayARankThatAsksForTheLastGeneration) {
+  ElasticJob job(3);
+  job.pass(1s);
+  job.kill(2);
+  job.pass(2s);
+  job.opens_at_start = true;
+  job.name_groups(job.options().name, 0);
+  job.start(2);
+  job.all_reduce(2, 1);
+  job.pass(500ms);
+  EXPECT_THAT(job.error_of(2), HasSubstr("left the group"));
+}
+
+TEST(Shrink, WaitsForACallbackThatMayYetStartACollective) {
+  SimulatedJob job(2);
+  job.pass(1s);
+  int decided = 0;
+  for (const int rank : {0, 1}) {
+    job.keep_place(rank);
+    job.hosts[rank].run([&, rank] { job.process(rank).communicator->change({}, [&](const auto&) { ++decided; }); });
+  }
+  job.pass(1s);
+  EXPECT_EQ(decided, 0);
+  for (const int rank : {0, 1}) job.hosts[rank].run([&, rank] { job.process(rank).communicator->give_up_place(2); });
+  job.pass(1s);
+  EXPECT_EQ(decided, 2);
 }
 
 TEST(Grow, ANewcomerThatNobodyAnswersSaysSo) {

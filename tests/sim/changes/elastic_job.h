@@ -19,6 +19,7 @@ struct Stay {
   uint64_t applied = 0;  // It includes those that failed and took effect.
   bool has_wrong_sum = false;
   std::optional<Time> first_sum;
+  std::optional<Error> failure;
 };
 
 /// What a process saw from the start or a join on.
@@ -166,6 +167,7 @@ class ElasticJob : public SimulatedJob {
       data_[0] = static_cast<int32_t>(group_->applicants());
       const auto on_end = [this](const std::optional<Error>& error, int) {
         failed_id_ = error ? last_id_ : 0;
+        stay().failure = error;
         if (error) return change({});
         ++stay().succeeded;
         stay().first_sum = stay().first_sum.value_or(job_.now());

@@ -114,6 +114,39 @@ TEST(ReusedNames, NeverMeetARankThatHasRestartedAfterARound) {
   }
 }
 
+TEST(ReusedNames, LetARankWaitThatIsEarlyForAnotherList) {
+  RetryingJob job(3, std::nullopt);
+  const std::vector<Address> all = job.options().members;
+  for (const int rank : {0, 1, 2}) job.start(rank);
+  job.pass(500ms);
+  job.name_groups("pair");
+  job.list_all({all[0], all[1]});
+  for (const int rank : {0, 1}) job.regroup(rank);
+  job.pass(500ms);
+  job.hosts[2].run([&] { job.process(2).open({.rank = 1, .members = {all[0], all[2]}, .name = "pair"}); });
+  job.pass(3s);
+  job.send(10);
+  job.pass(100ms);
+  EXPECT_TRUE(job.has_succeeded(0)) << job.error_of(0);
+}
+
+TEST(Generations, TakeNoLateGreetingOfADeadProcessForAClaim) {
+  RetryingJob job(3, 0);
+  const std::vector<Address> all = job.options().members;
+  job.list_all({all[0], all[1]});
+  for (const int rank : {0, 1}) job.start(rank);
+  job.opens_at_start = false;
+  job.start(2);
+  const Greeting late{.name = "world", .generation = 0, .from = 1, .seat = {.serial = 1}, .listed = all[1]};
+  for (int copies = 0; copies < 10; ++copies) {
+    job.pass(200ms);
+    job.hosts[2].run([&] { job.process(2).monitor.links().greet(all[0], encode(late)); });
+  }
+  job.send(10);
+  job.pass(100ms);
+  EXPECT_TRUE(job.has_succeeded(0)) << job.error_of(0);
+}
+
 // Ranks 0 and 3 are no neighbours, so rank 0 would not notice that the lists differ.
 TEST(ReusedNames, MeetNoLateRankThoughTheListHasChanged) {
   RetryingJob job(8, std::nullopt);

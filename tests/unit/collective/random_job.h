@@ -226,6 +226,14 @@ class RandomJob : public SimulatedJob {
     later(rank, 0s, [=, this] { end_stage(rank, stages[stage_of(rank)].endings[rank]); });
   }
 
+  /// A program must state one once some of its processes have been replaced while others stayed.
+  std::optional<uint64_t> generation_of(size_t stage) const {
+    const auto is_mixed = [this](const Stage& each) {
+      return std::ranges::count(each.endings, Ending::closes_and_stays) % size() != 0;
+    };
+    return std::ranges::any_of(std::span(stages).first(stage), is_mixed) ? std::optional(stage) : std::nullopt;
+  }
+
   void end_stage(int rank, Ending ending) {
     const size_t next = stage_of(rank) + 1;
     progress_[rank] = {.stage = next, .turn = progress_[rank].turn + 1};
@@ -234,7 +242,7 @@ class RandomJob : public SimulatedJob {
       is_over[rank] = next == stages.size();
       if (is_over[rank]) return;
       later(rank, random.chance(0.5) ? 0s : random.up_to(1500ms), [=, this] {
-        name_groups(stages[next].name);
+        name_groups(stages[next].name, generation_of(next));
         ending == Ending::closes_and_stays ? regroup(rank) : start(rank);
         continue_with(rank, next, 0);
       });

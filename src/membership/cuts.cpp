@@ -1,0 +1,33 @@
+#include "membership/cuts.h"
+
+#include <algorithm>
+#include <map>
+
+namespace taketurns::collective {
+
+RankSet without_cuts(const RankSet& voters, const std::vector<Cut>& cuts, const Standing& standing) {
+  struct Party {
+    RankSet opponents;
+    int accusations = 0;
+  };
+  std::map<uint32_t, Party> parties;
+  RankSet kept = voters;
+  for (const auto& [from, to] : cuts) {
+    if (!voters[from] || !voters[to]) continue;
+    parties[from].opponents.set(to);
+    parties[to].opponents.set(from);
+    ++parties[to].accusations;
+    kept.reset(from).reset(to);
+  }
+  std::vector<int> order = ranks_in(voters & ~kept);
+  std::ranges::sort(order, {}, [&](int rank) {
+    const Party& party = parties.at(rank);
+    return std::tuple(standing.newcomers[rank], party.opponents.count(),
+                      standing.admitted.empty() ? 0 : standing.admitted[rank], standing.cut_before[rank],
+                      party.accusations, rank);
+  });
+  for (const int rank : order) kept[rank] = (parties.at(rank).opponents & kept).none();
+  return kept;
+}
+
+}  // namespace taketurns::collective
