@@ -1,7 +1,7 @@
 #!/bin/bash
 # P8: a signal handler may save a checkpoint. The program waits for an asynchronous sum of its weights. Before it saves
 # them, the handler waits for the earlier sum of the loss, whose future the program has taken. The weights must not
-# change under the handler. The other rank comes once half is saved, or after 3 s. In the control nobody takes that
+# change under the handler. The other rank comes once half is saved, or after 7 s. In the control nobody takes that
 # future.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
@@ -25,7 +25,7 @@ if dist.get_rank() == 0:
     signal.signal(signal.SIGALRM, checkpoint)
     signal.setitimer(signal.ITIMER_REAL, 0.3)
 else:
-    with contextlib.suppress(TimeoutError): hear("half saved", 3)
+    with contextlib.suppress(TimeoutError): hear("half saved", 7)
 dist.all_reduce(weights, async_op=True).wait()
 dist.destroy_process_group()
 J

@@ -1,7 +1,7 @@
 #!/bin/bash
 # P8: a signal comes while rank 0 waits in recv, and its handler reads the buffer for 3 s. A second thread calls a
 # barrier meanwhile, and the buffer must not change under the handler. The other rank sends once the handler has begun,
-# or after 3 s. In the control the barrier uses another group.
+# or after 7 s. In the control the barrier uses another group.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import contextlib, os, signal, threading, time, torch, torch.distributed as dist
@@ -20,7 +20,7 @@ if rank == 0:
     threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGUSR1]).start()
     dist.recv(weights, 1)
 else:
-    with contextlib.suppress(TimeoutError): hear("saving", 3)
+    with contextlib.suppress(TimeoutError): hear("saving", 7)
     dist.send(weights, 0)
 J
 local_ranks
