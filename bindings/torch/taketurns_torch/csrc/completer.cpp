@@ -1,6 +1,5 @@
 #include "completer.h"
 
-#include <condition_variable>
 #include <csignal>
 #include <deque>
 #include <map>
@@ -11,6 +10,7 @@
 #include "base/despite_exceptions.h"
 #include "base/per_process.h"
 #include "base/prepare_to_throw.h"
+#include "base/steady_condition.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -121,8 +121,8 @@ class Pool {
   }
 
   std::mutex mutex_;
-  std::condition_variable changed_;
-  std::condition_variable finished_;
+  SteadyCondition changed_;
+  SteadyCondition finished_;
   std::map<Completer::Queue, Waiting> queues_;
   sigset_t signal_mask_{};
   uint64_t begun_ = 0;

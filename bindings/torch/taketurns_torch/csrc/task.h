@@ -3,9 +3,9 @@
 
 #include <ATen/core/ivalue.h>
 
-#include <condition_variable>
 #include <mutex>
 
+#include "base/steady_condition.h"
 #include "buffers.h"
 #include "operations.h"
 #include "shared_group.h"
@@ -97,7 +97,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::atomic<bool> keeps_results_ = false;
 
   mutable std::mutex mutex_;
-  std::condition_variable finishing_;
+  SteadyCondition finishing_;
   std::exception_ptr failure_;
   mutable std::weak_ptr<const Task> awaited_;  // One of its callbacks is waiting for that task's.
   std::vector<c10::Storage> replaced_data_;
