@@ -55,6 +55,7 @@ class EventLoop {
   /// throws. In both cases it may be called again.
   void run();
   /// Makes one pass of run(), with the same exceptions, and never sleeps. Returns whether more work is ready at once.
+  /// With a state folder, that is so for 50 ms after a gap of seconds, since durable streams must renew their leases.
   bool poll();
   /// For the caller's own epoll or event loop: it is readable whenever poll() has work, timers included. The loop owns
   /// it. After using the transport or a stream outside a callback, call poll() before waiting on it.

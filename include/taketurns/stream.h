@@ -220,7 +220,8 @@ class SendStream : public Stream {
   /// Queues the stream's end.
   virtual void finish() = 0;
   /// The number of the next message that send() will queue, and the offset of its first byte. Its digest is zero
-  /// until all that is queued has been sent, and `resume_from` needs that digest. So save it only after a flush.
+  /// until all that is queued has been sent, and `resume_from` takes such a cursor only while it is among the last
+  /// 8,192 that were acknowledged. So read it after a flush.
   virtual Cursor queued() const = 0;
   /// How many messages the receiving application is known to have been handed, whether or not it has committed them.
   virtual uint64_t handed_over() const { return acknowledged().messages; }

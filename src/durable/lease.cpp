@@ -44,10 +44,10 @@ void Lease::note_freezes() {
   }
 }
 
-bool Lease::was_slept_through() {
-  if (holds()) return false;
+bool Lease::was_lost(Duration silence) {
+  if (holds() || !was_granted()) return false;
   note_freezes();
-  return longest_freeze_ >= kLease;
+  return longest_freeze_ + silence >= kLease;
 }
 
 void Lease::add_freeze(Duration length, Time began) {

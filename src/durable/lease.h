@@ -32,8 +32,8 @@ class Lease {
   Duration age() const { return now() - opened_; }
   bool was_granted() const { return renewed_at_.has_value(); }
   bool holds() const { return disk_ == nullptr || (renewed_at_ && age() < *renewed_at_ + kLease); }
-  /// Whether a freeze alone has ended the lease, and nothing has renewed it yet.
-  bool was_slept_through();
+  /// Whether freezes and this much silence have ended the lease, and not just a rest.
+  bool was_lost(Duration silence);
 
   /// Call this soon after a long freeze, or it counts as one with those that follow it.
   void note_freezes();

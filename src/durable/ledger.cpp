@@ -26,7 +26,8 @@ void Ledger::save(const Cursor& place, bool finished, const Fence& fence) {
                     .crc_bytes = crc_bytes,
                     .issuer = own.incarnation & Cursor::kMaxIssuer,
                     .lock = own.epoch != 0 ? own.lock : wanted().lock,
-                    .earlier_issuer = own.predecessor});
+                    .earlier_issuer = own.predecessor,
+                    .lent_digest = resumed.lent_digest});
 }
 
 void Ledger::save_holder(const Fence& fence) {

@@ -7,12 +7,17 @@
 namespace taketurns {
 namespace {
 
-// A cursor from queued() may have no digest yet. Using it as it is would wrongly report that the stream has diverged.
+// A cursor from queued() may have no digest yet. The history has it only if that cursor's own incarnation delivered the
+// place, since another may have sent other bytes of the same sizes. Before release 0.5 such a cursor had no issuer.
 Cursor start_of(std::string_view stream, const std::optional<Cursor>& given, const CursorFile& file) {
-  if (!given) return file.saved().cursor;
-  const Cursor known = file.history().last_within(given->messages).value_or(Cursor{});
-  if (*given == Cursor{known.messages, known.bytes, 0, known.ended}) return known;
+  const SavedState& saved = file.saved();
+  if (!given) return saved.cursor;
   if (given->digest != 0 || given->bytes == 0) return *given;
+  const Cursor known = file.history().last_within(given->messages).value_or(Cursor{});
+  const bool is_own = given->issuer == 0
+                          ? known == saved.cursor
+                          : given->issuer == saved.issuer || (given->issuer ^ known.digest) == saved.lent_digest;
+  if (is_own && *given == Cursor{known.messages, known.bytes, 0, known.ended}) return known;
   throw Error(ErrorCode::invalid_argument,
               fmt::format("cannot open stream \"{}\": the cursor to resume from has no digest. Save one from "
                           "acknowledged(), from a received message, or from queued() after a flush",
@@ -47,6 +52,7 @@ Resumption::Resumption(std::string_view stream, const std::optional<Cursor>& giv
       is_linked(leads_to(file, start) || arrivals_lead_to(stream, file, start, disk, read_timeout)),
       is_just_migrated(has_only_a_crc(file.saved())) {
   start.issuer = 0;
+  if (given && given->digest != start.digest) lent_digest = given->issuer ^ start.digest;
   if (start.digest >= kFingerprintLimit) {
     crc_bytes = start.bytes;
   } else if (is_linked && start.bytes >= file.saved().crc_bytes) {

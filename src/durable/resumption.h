@@ -14,8 +14,9 @@ struct Resumption {
   Cursor start;
   /// The file's history is of the very bytes that lead to `start`. If not, the file may be a backup of another run.
   bool is_linked;
-  /// As SavedState::crc_bytes, for `start`.
+  /// These two are as in SavedState, for `start`.
   uint64_t crc_bytes = 0;
+  uint64_t lent_digest = 0;
   /// The file's cursor has a CRC, and nothing has been delivered since.
   bool is_just_migrated;
 };

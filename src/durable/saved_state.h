@@ -32,13 +32,15 @@ struct SavedState {
   uint64_t issuer = 0;          // That of the incarnation which saved this.
   uint64_t lock = 0;            // That of the last incarnation which was admitted.
   uint64_t earlier_issuer = 0;  // The issuer found this one at its opening.
+  uint64_t lent_digest = 0;     // The digest that it gave to a cursor without one, XOR that cursor's issuer.
 
   bool is_possible() const { return highest_epoch < kMaxCount && peer_epoch < kMaxCount; }
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
           self.peer.receiver_name, self.is_in_doubt, self.holder, self.peer.address, self.first_addresses,
-          self.former_bytes, self.crc_bytes, self.issuer, self.lock, self.earlier_issuer, self.holder.last_served);
+          self.former_bytes, self.crc_bytes, self.issuer, self.lock, self.earlier_issuer, self.holder.last_served,
+          self.lent_digest);
     codec.require(self.is_possible());
   }
 };

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/despite_exceptions.h"
+#include "durable/lease.h"
 #include "engine/reactor.h"
 #include "os/spare_core.h"
 
@@ -96,6 +97,15 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
     log_events();
   }
 
+  /// Call it before a pass. A loop that is polled rarely must stay for a round trip, or no lease would ever be renewed.
+  bool awaits_echo() {
+    constexpr Duration kRoundTrip = std::chrono::milliseconds(50);
+    if (!disk()) return false;
+    const Time now = std::chrono::steady_clock::now();
+    if (now - last_pass_ >= kLease * 5 / 6) awaits_echo_until_ = now + kRoundTrip;
+    return now < awaits_echo_until_;
+  }
+
   bool is_watched = false;  // The caller has asked for descriptor().
   std::atomic<bool> stopping = false;
   std::atomic<int> calls_of_stop = 0;  // Those under way. It is no mutex, so that a signal handler may stop the loop.
@@ -126,6 +136,7 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
 
   ApplicationTransport& application_;
   Time last_pass_ = std::chrono::steady_clock::now();
+  Time awaits_echo_until_;
   bool is_within_pass_ = false;
   bool is_within_call_ = false;
 };
@@ -179,9 +190,10 @@ bool EventLoop::poll() {
   Implementation& loop = *implementation_;
   return loop.guarded([&] {
     if (loop.is_watched) loop.poller().clear();
+    const bool awaits_echo = loop.awaits_echo();
     loop.make_pass();
     if (loop.is_watched) loop.schedule();
-    return loop.busy();
+    return loop.busy() || awaits_echo;
   });
 }
 

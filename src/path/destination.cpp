@@ -73,8 +73,8 @@ bool Destination::vouches(Time opened, Duration patience) {
   if (name_.empty()) return true;
   const Time now = clock_.now();
   const Duration interval = is_confirmed() ? kLookupInterval.second : kLookupInterval.first;
-  if (!lookup_.valid() &&
-      (lookup_began_ < responder_since_ || lookup_ended_ < opened || lookup_ended_ <= now - interval)) {
+  if (!lookup_.valid() && (lookup_began_ < std::max(responder_since_, doubted_at_) || lookup_ended_ < opened ||
+                           lookup_ended_ <= now - interval)) {
     next_lookup_ = now;
     take_lookup(now);
     search_.set_now();
@@ -83,6 +83,7 @@ bool Destination::vouches(Time opened, Duration patience) {
     if (std::exchange(stream_waits_until_, now + kLookupInterval.second) <= now) search_.set_now();
     return false;
   }
+  if (asked_as_of_ < doubted_at_ && now - doubted_at_ < patience) return false;
   if (!is_confirmed()) return !is_unknown_name_ && now - responder_since_ >= patience;
   return lookup_ended_ >= opened || now - lookup_began_ >= std::min(patience, kPatienceWithKnownResponder);
 }
@@ -163,6 +164,7 @@ void Destination::take_lookup(Time now) {
     is_unknown_name_ |= dynamic_cast<const UnknownName*>(&error) != nullptr;
   }
   lookup_ended_ = now;
+  asked_as_of_ = lookup_began_;
   next_lookup_ = now + lookup_interval_;
   lookup_interval_ = std::min(2 * lookup_interval_, kLookupInterval.second);
 }

@@ -27,6 +27,9 @@ class Destination {
   /// Call this before on_answered() if the session is with another endpoint than the last one.
   void on_new_responder();
 
+  /// The same responder is back after a long absence. The name vouches for it once a new lookup has ended.
+  void doubt() { doubted_at_ = clock_.now(); }
+
   /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
   /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
   bool vouches(Time opened, Duration patience);
@@ -68,6 +71,7 @@ class Destination {
   std::function<void()> on_moved_;
   bool is_silent_ = false;
   Time responder_since_ = Time::min();  // Only a lookup that began since then speaks of the session's responder.
+  Time doubted_at_ = Time::min();
   Time stream_waits_until_ = Time::min();
   Time tries_others_until_ = Time::min();
 
@@ -76,6 +80,7 @@ class Destination {
   int lookups_ = 0;
   Time lookup_began_ = Time::min();
   Time lookup_ended_ = Time::min();
+  Time asked_as_of_ = Time::min();       // When the last lookup that has ended began.
   Time candidates_as_of_ = Time::min();  // When the lookup that gave them began.
   std::string lookup_failure_;
   bool is_unknown_name_ = false;

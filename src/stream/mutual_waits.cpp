@@ -42,7 +42,7 @@ bool SenderWaits::on_status(const Status& status, const Situation& own) {
     is_shown = true;
   };
   const bool awaits_commit = own.is_all_read && (is_flushing_ || has_found_queue_full_) && status.wants_more;
-  if (awaits_commit && !sends_while_blocked_) note(Kind::no_commit, {});
+  if (awaits_commit && !sends_while_blocked_) note(is_flushing_ ? Kind::no_commit : Kind::too_much_uncommitted, {});
 
   // A send may yet go on when its queue grows, and a flush when the receiver's disk has saved a commit.
   if (own.unread < (is_flushing_ ? stall_after_ / 2 : stall_after_) || (own.is_all_read && !is_flushing_))

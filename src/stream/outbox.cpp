@@ -29,7 +29,7 @@ Outbox::Outbox(Context& context, StreamFlow& flow, std::string name, const Sende
       early_request_timer_(context.clock, [this] { send_request(); }),
       digest_timer_(context.clock, [this] { continue_digest(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
-  if (has_another_receiver()) fence_.disregard_holder(!saved().ended);  // That one is no successor of this one.
+  if (has_another_receiver()) fence_.disregard_holder(!saved().ended || ledger_.is_in_doubt);
   if (ledger_.crc_bytes != ledger_.saved().crc_bytes) forget_digests();
   binding_ = flow.add(*this);
   try {
@@ -122,6 +122,12 @@ void Outbox::on_more_queued() {
   }
   on_queue_changed();
   flow_.on_data_ready(*this);
+}
+
+Cursor Outbox::queued() const {
+  Cursor end = queue_.end();
+  if (durable_ && end.digest == 0 && end.bytes > 0) end.issuer = fence_.credentials().incarnation & Cursor::kMaxIssuer;
+  return end;
 }
 
 // Messages that wait for their digest are still held, so they must count toward the limit of the queue.

@@ -28,7 +28,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void send(Payload message) override { enqueue(std::move(message), false); }
   void set_split(FlowSplit split) override;
   void finish() override { enqueue({}, true); }
-  Cursor queued() const override { return queue_.end(); }
+  Cursor queued() const override;
   uint64_t handed_over() const override;
   uint64_t released() const override { return queue_.base().messages; }
   Bytes unreceived() const override { return queue_.unreceived(); }
@@ -122,7 +122,8 @@ class Outbox final : public SendStream, public StreamEnd {
 
   // outbox_attachment.cpp attaches to a receiver, and takes its frames.
   void rebind();
-  void look_for_receiver_again();
+  /// If this end has lost its lease, has the name resolved again before the next Offer, and returns true.
+  bool doubts_name();
   bool admit(const Answer& answer);
   void on_detached_when_over(const Detached& detached);
   void fail_at_new_peer(const Cursor& committed);

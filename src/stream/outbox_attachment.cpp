@@ -25,6 +25,7 @@ void Outbox::on_invitation(const Address& from, uint64_t identity) {
 void Outbox::on_new_session() {
   was_refused_ = has_refused_receiver_ = false;
   refusal_time_ = 0;
+  doubts_name();
   rebind();
   request_soon();
 }
@@ -95,7 +96,10 @@ void Outbox::on_frame(const Status& status) {
     return;
   }
   if (has_answer()) {
-    if (flow_.destination().has_name() && fence_.lease().was_slept_through()) return look_for_receiver_again();
+    if (doubts_name()) {
+      rebind();
+      return request_soon();
+    }
     fence_.on_heartbeat(status.stamps);
     fence_.renew_lease(status.stamps.echoed);
   }
@@ -130,11 +134,11 @@ void Outbox::on_frame(const Status& status) {
   on_queue_changed();
 }
 
-// The receiver may have been frozen and replaced too. The two would vouch for each other, so only the name can tell.
-void Outbox::look_for_receiver_again() {
+// The receiver may have been away and replaced too. The two would vouch for each other, so only the name can tell.
+bool Outbox::doubts_name() {
+  if (!flow_.destination().has_name() || !fence_.lease().was_lost(liveness_.unserved())) return false;
   flow_.doubt_name();
-  rebind();
-  request_soon();
+  return true;
 }
 
 // A Status shows life only as far as heartbeats and data get through to the receiver. Its silence includes any time for
@@ -149,6 +153,7 @@ Duration Outbox::note_silence(Duration at_receiver) {
 void Outbox::on_frame(const Detached& detached) {
   using Cause = Detached::Cause;
   if (is_over()) return on_detached_when_over(detached);
+  if (has_answer()) doubts_name();
   if (!durable_ && has_answer() && detached.committed) follow_commit({*detached.committed});
   if (detached.committed) doubt_saved_end(*detached.committed);
   receiver_has_left_ |= has_answer() && detached.committed;

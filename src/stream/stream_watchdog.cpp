@@ -16,6 +16,8 @@ std::string_view cause_of(Impasse::Kind kind) {
   switch (kind) {
     case Impasse::Kind::no_commit:
       return "the sender waits for a commit, and the receiver waits for another message before it commits";
+    case Impasse::Kind::too_much_uncommitted:
+      return "the sender waits for a commit at its uncommitted_limit, and the receiver waits for another message";
     case Impasse::Kind::all_are_sending:
       return "the applications wait for each other in a send or a flush, so none of them receives";
     case Impasse::Kind::deadlock:

@@ -152,10 +152,11 @@ struct WaitReport {
 struct Impasse {
   enum class Kind : uint8_t {
     none,
-    sender_is_behind,  // Nothing moves until the sender's application queues more of its old messages, or seeks.
-    no_commit,         // The sender flushes, and the receiver waits for another message before it commits.
-    all_are_sending,   // The receiver waits in a send or a flush, and in the end for this sender's application.
-    deadlock,          // Likewise, but it waits on any stream.
+    sender_is_behind,      // Nothing moves until the sender's application queues more of its old messages, or seeks.
+    no_commit,             // The sender flushes, and the receiver waits for another message before it commits.
+    all_are_sending,       // The receiver waits in a send or a flush, and in the end for this sender's application.
+    deadlock,              // Likewise, but it waits on any stream.
+    too_much_uncommitted,  // As no_commit, but the sender waits for room.
   };
 
   Kind kind = Kind::none;

@@ -68,6 +68,27 @@ TEST_F(HandOverLease, IsWaitedOutByASenderThatIsReopenedTowardAnotherAddress) {
   EXPECT_EQ(drain(), 0);
 }
 
+TEST_F(HandOverLease, IsWaitedOutThoughTheSenderHadFinishedBeforeARepair) {
+  deliver_and_finish(kSeekable);
+  wipe(b);
+  const auto repair = [&](const Machine& machine) {
+    a.restart();
+    sender = &a.open_sender(machine, kSeekable);
+    bed.run_for(50ms);
+    sender->seek({});
+    send_all(*sender);
+    bed.run_for(50ms);
+  };
+  receiver = &b.open_receiver({kSeekable});
+  repair(b);
+  ASSERT_TRUE(receiver->has_message());
+  Machine& standby = bed.add_machine();
+  sink = &standby.open_sink(kSeekable);
+  repair(standby);
+  ASSERT_NE(bed.run_until([&] { return !sink->messages.empty(); }), kForever);
+  EXPECT_EQ(drain(), 0);
+}
+
 TEST_F(HandOverLease, ReturnsWithTheSenderAndTellsTheApplication) {
   bool is_reading = false;
   size_t count = 0;

@@ -1,5 +1,5 @@
-// What becomes of an end that was frozen while its peer restarted, and how long a successor waits. These ends
-// accept new peers, so that nothing but the lease stops them.
+// What becomes of an end that was frozen while its peer restarted, and how long a successor waits. Where a state is
+// lost, most ends accept new peers, so that nothing but the lease stops them.
 #include "protocol/delivered_stream.h"
 #include "support/known_fault.h"
 
@@ -11,10 +11,10 @@ constexpr std::array kLosses{Loss::none, Loss::reboot, Loss::restore, Loss::wipe
 
 class Lease : public DeliveredStream {
  protected:
-  void start_afresh() {
+  void start_afresh(const StreamOptions& options = kAccepting) {
     bed.filter = nullptr;
     for (Machine* machine : {&a, &b, &other}) wipe(*machine);
-    deliver_all(kAccepting);
+    deliver_all(options);
   }
   static void restart_after(Loss loss, Machine& machine, const sim::SimulatedDisk::Files& backup) {
     if (loss == Loss::restore) return replace_disk(machine, backup);
@@ -229,19 +229,19 @@ TEST_F(Lease, SuccessorWithACopiedStateWaitsThoughItsPeerKnowsNoHolder) {
 }
 
 TEST_F(Lease, SuccessorWaitsThoughTheReceiverRestartsMeanwhile) {
-  start_afresh();
+  start_afresh(kSeekable);
   a.host.pause();
-  sender = &clone(a).open_sender(b, kAccepting);
+  sender = &clone(a).open_sender(b, kSeekable);
   bed.run_for(100ms);
   b.restart();
-  b.open_sink(kAccepting);
+  b.open_sink(kSeekable);
   EXPECT_GT(deliver_more(), 3s);
 }
 
 TEST_F(Lease, WaitShowsAsAStall) {
-  start_afresh();
+  start_afresh(kSeekable);
   a.host.kill();
-  sender = &other.open_sender(b, kAccepting);
+  sender = &other.open_sender(b, kSeekable);
   bed.run_for(1s);
   for (const StreamStatus& status : {sender->status(), sink->stream->status()}) {
     EXPECT_EQ(status.state, StreamState::stalled);
@@ -252,31 +252,31 @@ TEST_F(Lease, WaitShowsAsAStall) {
 }
 
 TEST_F(Lease, PlainRestartOfEitherEndIsImmediate) {
-  start_afresh();
+  start_afresh(kSeekable);
   a.restart();
-  sender = &a.open_sender(b, kAccepting);
+  sender = &a.open_sender(b, kSeekable);
   EXPECT_LT(deliver_more(), 50ms);
   b.restart();
-  b.open_sink(kAccepting);
+  b.open_sink(kSeekable);
   EXPECT_LT(deliver_more(), 250ms);
 }
 
 TEST_F(Lease, PlainRestartDoesNotWaitOutAnOldLeaseAgain) {
-  start_afresh();
+  start_afresh(kSeekable);
   b.host.lose_power();
   b.restart();
-  b.open_sink(kAccepting);
+  b.open_sink(kSeekable);
   bed.run_for(6s);
   a.restart();
-  sender = &a.open_sender(b, kAccepting);
+  sender = &a.open_sender(b, kSeekable);
   EXPECT_LT(deliver_more(), 50ms);
 }
 
 TEST_F(Lease, FreezeBeforeTheFirstPassCounts) {
-  const SendStream& sleeper = a.open_sender(b, kAccepting);
+  const SendStream& sleeper = a.open_sender(b, kSeekable);
   a.host.pause();
   bed.run_for(5s);
-  b.open_sink(kAccepting);
+  b.open_sink(kSeekable);
   a.host.resume();
   bed.run_for(1s);
   EXPECT_EQ(failure_of(sleeper), ErrorCode::fenced);
@@ -303,14 +303,14 @@ TEST_F(Lease, SenderOnANewDiskDeliversWithinFourSecondsWhateverTheTimeout) {
 }
 
 TEST_F(Lease, BothEndsOnNewDisksWaitSideBySide) {
-  start_afresh();
+  start_afresh(kSeekable);
   for (Machine* machine : {&a, &b}) {
     machine->host.lose_power();
     machine->restart();
   }
-  sender = &a.open_sender(b, kAccepting);
+  sender = &a.open_sender(b, kSeekable);
   bed.run_for(1s);
-  b.open_sink(kAccepting);
+  b.open_sink(kSeekable);
   EXPECT_LT(deliver_more(), 4s);
 }
 
@@ -329,7 +329,7 @@ TEST_F(Lease, EndThatWasNeverFrozenOutlastsAnyAbsenceOfItsPeer) {
 TEST_F(Lease, PeerThatRestartsQuicklyVouchesForALongFreeze) {
   for (Machine* frozen : {&a, &b}) {
     for (const Duration downtime : {2s, 4s}) {
-      start_afresh();
+      start_afresh(kSeekable);
       const Stream& sleeper = frozen == &a ? static_cast<Stream&>(*sender) : *sink->stream;
       Machine& peer = frozen == &a ? b : a;
       frozen->host.pause();
@@ -337,7 +337,7 @@ TEST_F(Lease, PeerThatRestartsQuicklyVouchesForALongFreeze) {
       peer.host.kill();
       bed.run_for(downtime);
       peer.restart();
-      frozen == &a ? void(b.open_sink(kAccepting)) : void(sender = &a.open_sender(b, kAccepting));
+      frozen == &a ? void(b.open_sink(kSeekable)) : void(sender = &a.open_sender(b, kSeekable));
       bed.run_for(10s);
       frozen->host.resume();
       bed.run_for(1s);
@@ -348,14 +348,14 @@ TEST_F(Lease, PeerThatRestartsQuicklyVouchesForALongFreeze) {
 
 TEST_F(Lease, PeerThatRestartsAgainAddsUpItsDowntimes) {
   for (const Duration downtime : {0s, 2s}) {
-    start_afresh();
+    start_afresh(kSeekable);
     a.host.pause();
     for (int restart = 0; restart < 2; ++restart) {
       bed.run_for(5s);
       b.host.kill();
       bed.run_for(downtime);
       b.restart();
-      b.open_sink(kAccepting);
+      b.open_sink(kSeekable);
     }
     a.host.resume();
     bed.run_for(1s);
@@ -366,7 +366,7 @@ TEST_F(Lease, PeerThatRestartsAgainAddsUpItsDowntimes) {
 TEST_F(Lease, TimeBeforeAFreezeIsNoDowntimeHoweverOftenThePeerRestarts) {
   for (Machine* frozen : {&a, &b}) {
     for (const Duration downtime : {300ms, 1200ms}) {
-      start_afresh();
+      start_afresh(kSeekable);
       const Stream& sleeper = frozen == &a ? static_cast<Stream&>(*sender) : *sink->stream;
       Machine& peer = frozen == &a ? b : a;
       bed.run_for(20s);
@@ -375,7 +375,7 @@ TEST_F(Lease, TimeBeforeAFreezeIsNoDowntimeHoweverOftenThePeerRestarts) {
         peer.host.kill();
         bed.run_for(downtime);
         peer.restart();
-        frozen == &a ? void(b.open_sink(kAccepting)) : void(sender = &a.open_sender(b, kAccepting));
+        frozen == &a ? void(b.open_sink(kSeekable)) : void(sender = &a.open_sender(b, kSeekable));
         bed.run_for(5s);
       }
       frozen->host.resume();
@@ -444,18 +444,18 @@ TEST_F(Lease, StreamThatHadEndedWaitsForNone) {
 }
 
 TEST_F(Lease, EndThatHasLapsedResumesWhenItIsReopened) {
-  start_afresh();
+  start_afresh(kSeekable);
   a.host.pause();
   b.host.kill();
   bed.run_for(5s);
   b.restart();
-  b.open_sink(kAccepting);
+  b.open_sink(kSeekable);
   a.host.resume();
   bed.run_for(1s);
   ASSERT_EQ(failure_of(*sender), ErrorCode::fenced);
   EXPECT_THAT(sender->status().error->what(), testing::HasSubstr("reopen"));
   a.restart();
-  sender = &a.open_sender(b, kAccepting);
+  sender = &a.open_sender(b, kSeekable);
   EXPECT_LT(deliver_more(), 50ms);
 }
 

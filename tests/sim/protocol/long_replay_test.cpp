@@ -76,6 +76,7 @@ TEST_F(LongReplay, OfAFinishedStreamEndsOnlyWithItsReceiver) {
     reopen();
     sender->send({large});
     sender->finish();
+    EXPECT_GE(count_passes(), 8);
     bed.run_for(5s);
     EXPECT_EQ(sender->state(), has_receiver ? StreamState::finished : StreamState::failed);
   }

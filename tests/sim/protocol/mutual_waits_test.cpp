@@ -51,7 +51,7 @@ TEST_F(MutualWaits, DurableSenderHasNoRoomWhileTooMuchIsUncommitted) {
   sender.set_blocked(true);
   receiver.set_blocked(true);
   EXPECT_EQ(bed.run_until(step, 2s), kForever);
-  EXPECT_THAT(sender.status().stall_cause, testing::HasSubstr("waits for a commit"));
+  EXPECT_THAT(sender.status().stall_cause, testing::HasSubstr("uncommitted_limit"));
   receiver.commit(last);
   EXPECT_LT(bed.run_until(step), 100ms);
 }

@@ -107,27 +107,36 @@ TEST_F(PeerIdentity, AStandbyThatComesAfterTheLeaseIsRefused) {
   EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
 }
 
-TEST_F(PeerIdentity, TwoEndsThatWakeTogetherGoOnOnlyIfTheNameStillLeadsThere) {
-  const Sink& sink = b.open_sink(kDurable);
-  SendStream& sender = open_by_name(kDurable);
-  for (const bool is_replaced : {false, true}) {
-    ASSERT_LT(time_to_deliver(sender, sink), 100ms);
-    bed.run_for(100ms);
-    for (Machine* machine : {&a, &b}) machine->host.pause();
-    if (is_replaced) {
-      Machine& successor = bed.add_machine();
-      successor.host.disk().replace(a.host.disk().files());
-      c_.host.disk().replace(b.host.disk().files());
-      c_.open_sink(kDurable);
-      successor.open_sender(c_, kDurable).send({messages[2]});
-      addresses_ = {c_.host.address()};
-    }
-    bed.run_for(10s);
+enum class Away : uint8_t { both_frozen, sender_frozen, both_cut_off };
+
+class AbsentPair : public PeerIdentity, public testing::WithParamInterface<std::tuple<Away, Duration>> {
+ protected:
+  /// The name server gives `addresses` only once the ends are back.
+  bool delivers_after_an_absence(const std::vector<Address>& addresses) {
+    const auto [away, time] = GetParam();
+    const Sink& sink = b.open_sink(kDurable);
+    SendStream& sender = open_by_name(kDurable);
+    bed.run_for(110ms);
+    away == Away::both_cut_off ? cut_both_ways() : a.host.pause();
+    if (away == Away::both_frozen) b.host.pause();
+    bed.run_for(time);
+    addresses_ = addresses;
+    lookup_time_ = 20ms;
+    bed.filter = nullptr;
     for (Machine* machine : {&a, &b}) machine->host.resume();
+    return time_to_deliver(sender, sink) != kForever;
   }
-  EXPECT_EQ(time_to_deliver(sender, sink), kForever);
-  EXPECT_EQ(sender.acknowledged().messages, 2);
-}
+};
+
+INSTANTIATE_TEST_SUITE_P(, AbsentPair,
+                         testing::Combine(testing::Values(Away::both_frozen, Away::sender_frozen, Away::both_cut_off),
+                                          testing::Values(kSuccessorsWait, Duration(20s))));
+
+TEST_P(AbsentPair, GoesOnIfTheNameStillLeadsThere) { EXPECT_TRUE(delivers_after_an_absence({b.host.address()})); }
+
+TEST_P(AbsentPair, GoesOnIfTheNameIsGone) { EXPECT_TRUE(delivers_after_an_absence({})); }
+
+TEST_P(AbsentPair, DeliversNothingOnceTheNameHasMoved) { EXPECT_FALSE(delivers_after_an_absence({c_.host.address()})); }
 
 class MovedWorker : public PeerIdentity {
  protected:

@@ -321,11 +321,26 @@ TEST_F(SavedPosition, GivesItsDigestToACursorThatWasReadBeforeItWasSent) {
   ASSERT_EQ(place.digest, 0);
   send_all(*sender);
   bed.run_for(100ms);
-  a.restart();
-  sender = &a.open_sender(b, {.durable = true, .resume_from = place});
+  for (int run = 0; run < 3; ++run) {
+    a.restart();
+    sender = &a.open_sender(b, {.durable = true, .resume_from = place});
+    bed.run_for(100ms);
+  }
   send_all(*sender);
   sender->finish();
   EXPECT_TRUE(finishes(*sender, *sink));
+}
+
+TEST_F(SavedPosition, GivesNoDigestToACursorOfAnotherRun) {
+  sender = &a.open_sender(b, kDurable);
+  sender->send(Payload::copy_of(random_bytes(messages[2].size(), 1)));
+  const Cursor place = sender->queued();
+  a.restart();
+  b.open_sink(kDurable);
+  a.open_sender(b, kDurable).send({messages[2]});
+  bed.run_for(100ms);
+  a.restart();
+  EXPECT_THROW(a.open_sender(b, {.durable = true, .resume_from = place}), Error);
 }
 
 TEST_F(SavedPosition, KeepsOtherBytesFromAReceiverThatIsRepaired) {

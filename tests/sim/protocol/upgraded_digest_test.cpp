@@ -246,16 +246,20 @@ TEST_F(UpgradedDigest, ProgramFollowsEachCursor) {
   bed.run_for(100ms);
 }
 
-TEST_F(UpgradedDigest, SenderWithoutStateServesAnOldAndANewReceiverInTurn) {
+TEST_F(UpgradedDigest, SenderThatChecksItsSourceServesAnOldAndANewReceiverInTurn) {
   Machine& other = bed.add_machine();
   upgrade_and_deliver(4, kSeekable);
+  wipe(a);
   uint64_t count = 4;
   for (const std::optional<Cursor> start : {std::optional<Cursor>(), std::optional(Cursor{})}) {
     for (Machine* receiver : {&other, &b}) {
-      wipe(a);
       receiver->restart();
       receiver->open_sink(kSeekable);
-      reopen_sender(*receiver, kSeekable, start);
+      a.restart();
+      SenderOptions options{{.durable = true, .resume_from = start, .seekable = true}};
+      options.checks_source = true;
+      const std::unique_ptr<SendStream> stream = a.transport->open_sender(receiver->host.address(), "s", options);
+      sender = stream.get();
       bed.run_for(50ms);
       if (receiver == &b) sender->seek(continued(sender->seek_request().value().messages));
       send_until(count += 2);

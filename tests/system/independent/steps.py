@@ -111,7 +111,7 @@ def check_repeated(rig: Rig) -> None:
         if rig.faults or (number >= len(endings) and not rig.has_time()):
             return
         with Relay(free_address(), rig.seed, harm=0.002) as relay:
-            pair = Pair(rig, relay, "cursor", STREAMS, LARGEST, step=1, timeout=8)
+            pair = Pair(rig, relay, "cursor", STREAMS, LARGEST, step=1, timeout=8, loses_state=True)
             if not passes(pair, [0] * STREAMS):
                 return
             for _ in range(3):

@@ -204,7 +204,8 @@ def storm(
         with network(rig) if network else Relay(free_address(), rig.seed, harm=0.002) as relay:
             pause = streams / 2000
             direct = rig.random.random() < 0.3 and not network
-            pair = pair_type(rig, relay, kind, streams, largest, pause=pause, volleys=volleys, direct=direct)
+            plan = {"pause": pause, "volleys": volleys, "direct": direct, "loses_state": True}
+            pair = pair_type(rig, relay, kind, streams, largest, **plan)
             until = time.monotonic() + 10
             while rig.running() and time.monotonic() < until:
                 if rig.random.random() < 0.8:

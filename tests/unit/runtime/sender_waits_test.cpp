@@ -113,7 +113,7 @@ TEST_F(SenderWaits, FinishOutlastsItsDeadlineUntilTheReceiverHasHeard) {
   while (!receiver->committed().ended) loop.poll();
   loop.poll();  // This is the receiver's last pass.
   while (!sender.acknowledged().ended) std::this_thread::sleep_for(1ms);
-  EXPECT_THROW(sender.finish(2s), Error);
+  EXPECT_THAT([&] { sender.finish(2s); }, throws_error(ErrorCode::deadline, "did not end"));
   while (receiver->state() != StreamState::finished) loop.poll();
   loop.poll();
   EXPECT_TRUE(sender.finish(kPatient));
@@ -129,6 +129,14 @@ TEST_F(SenderWaits, FlushWithoutADeadlineGivesUpAMutualWaitAndSparesTheStream) {
   sender_->send(message_, kPatient);
   receiver_->commit(second.get().end, kPatient);
   EXPECT_TRUE(sender_->flush(kForever));
+}
+
+TEST_F(SenderWaits, LoopThatIsPolledRarelyAsksToStayForARoundTrip) {
+  EventLoop loop(options_for("loop"));
+  std::this_thread::sleep_for(3s);
+  EXPECT_TRUE(loop.poll());
+  while (loop.poll()) {
+  }
 }
 
 TEST_F(SenderWaits, ReadyWatchIsNoFlush) {

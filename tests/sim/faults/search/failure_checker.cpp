@@ -110,7 +110,7 @@ bool FailureChecker::may_have_lapsed(const Incarnation& end) const {
 
 bool FailureChecker::may_be_forgotten(const Incarnation& end) const {
   return stream_.durable && !stream_.ends[end.role].accepts_new_peer && end.first_flowed != kNever &&
-         stream_.ends[other(end.role)].lost_state();
+         (stream_.ends[other(end.role)].state_lost_at >= end.opened || stream_.ends[other(end.role)].had_two_at_once);
 }
 
 // It has a rival with another lock. Either that one was not heard in time to be dated, or the peer has rebooted since

@@ -120,6 +120,7 @@ void Node::restore(const Image& image, bool with_application_state) {
   if (with_application_state) present().cursors = image.cursors;
   for_each_end([&](CheckedStream&, Role, EndCase& end) {
     ++end.states_lost;
+    end.state_lost_at = world_.queue.now();
     end.knows_of_loss = false;
     end.lost_position |= with_application_state || !end.saves_cursor;
   });

@@ -63,7 +63,8 @@ struct EndCase {
   Duration timeout{};
   bool outlasts_faults = false;  ///< Its timeout is longer than the fault phase.
 
-  int states_lost = 0;           ///< How often its state folder was wiped, damaged, or replaced by a copy.
+  int states_lost = 0;  ///< How often its state folder was wiped, damaged, or replaced by a copy.
+  Time state_lost_at = Time::min();
   bool lost_position = false;    ///< Whatever holds its cursor was lost too.
   bool had_two_at_once = false;  ///< Two incarnations were alive at once.
   bool clock_jumped = false;
