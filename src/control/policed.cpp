@@ -10,6 +10,7 @@ void Policed::on_resume(const FlowSample& flow, Duration pause) {
 
 void Policed::on_sample(const FlowSample& flow) {
   inner().on_sample(flow);
+  cause_.on_queue(gauge().queue(), gauge().trips());
   if (!gauge().sees_high_queue(flow.now)) return;
   policer_.on_high_queue();
   overrule();
@@ -18,6 +19,7 @@ void Policed::on_sample(const FlowSample& flow) {
 void Policed::on_received(Bytes size, Time sent, Time now) {
   // The peak rate limits what is sent, so it includes what a bad cable loses.
   inner().on_received(size * (1 / (1 - policer_.cable_loss())), sent, now);
+  cause_.on_received(size);
   const bool was_limited = policer_.limit().has_value();
   policer_.on_received(size, sent, now, gauge().packet(), gauge().peak().ceiling());
   overrule();
@@ -27,7 +29,13 @@ void Policed::on_received(Bytes size, Time sent, Time now) {
 void Policed::on_lost(Bytes size, Time sent, Time now) {
   const bool is_cables = policer_.expects_loss() && !gauge().met_high_queue(sent);
   if (is_cables || !gauge().met_queue(sent)) policer_.on_lost(size, sent);
-  if (!is_cables) inner().on_lost(size, sent, now);
+  cause_.on_lost(size);
+  if (!is_cables && !cause_.is_cable()) inner().on_lost(size, sent, now);
+}
+
+void Policed::on_spurious_loss(Time sent) {
+  cause_.on_spurious_loss(gauge().packet());
+  inner().on_spurious_loss(sent);
 }
 
 void Policed::on_receiver_overflow(Time now) {

@@ -51,6 +51,7 @@ Scenario loaded_chain(uint64_t seed) { return own_scenario("loaded-chain", seed)
 Scenario shallow_chain(uint64_t seed) { return own_scenario("cluster-on-a-shallow-chain", seed); }
 Scenario shallow_tree(uint64_t seed) { return own_scenario("cluster-on-a-shallow-tree", seed); }
 Scenario tcp_on_two_trunks(uint64_t seed) { return own_scenario("tcp-on-two-trunks", seed); }
+Scenario bad_cable(uint64_t seed) { return own_scenario("fast-job-on-a-bad-cable", seed); }
 Scenario early_queue(uint64_t seed) { return own_scenario("jobs-that-start-behind-a-queue", seed, true); }
 Scenario long_beside_short(uint64_t seed) { return own_scenario("long-bursts-beside-a-ring", seed, true); }
 Scenario fast_nics_beside_tcp(uint64_t seed) { return own_scenario("fast-nics-beside-tcp", seed); }
@@ -70,6 +71,7 @@ std::vector<Sample> samples() {
   return {
       {"cluster-on-a-shallow-chain", shallow_chain, 6, 0.01},
       {"cluster-on-a-shallow-tree", shallow_tree, 6, 0.005},
+      lossy({"fast-job-on-a-bad-cable", bad_cable, 3}),
       {"fast-nics-beside-tcp", fast_nics_beside_tcp, 20, 0.12},
       {"jobs-on-a-chain", random_jobs_on_a_chain, 20, 0.006},
       {"jobs-on-a-link", random_jobs_on_a_link, 60, 0.005},
