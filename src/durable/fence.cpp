@@ -19,8 +19,11 @@ bool descends_from(const Credentials& end, uint64_t incarnation) {
   return issuer != 0 && (end.predecessor == issuer || end.earlier_predecessor == issuer);
 }
 
+// No successor delivers within a lease of an end's opening, so an empty peer from that time can have forgotten none.
 bool is_forgotten(const Credentials& end, const Credentials& peer) {
-  return end.tenure == Tenure::closed && end.peer_incarnation != peer.incarnation && peer.holder != end.incarnation;
+  if (end.peer_incarnation == peer.incarnation || peer.holder == end.incarnation) return false;
+  return end.tenure == Tenure::closed ||
+         (end.tenure == Tenure::inherited && peer.peer_identity == 0 && end.age - peer.age >= kLease);
 }
 
 }  // namespace
@@ -61,6 +64,10 @@ Credentials Fence::present() const {
   } else if (lease_.was_granted() && !accepts_new_peer_) {
     const bool is_leased = lease_.holds() && credentials.longest_freeze < kMaxFreezeWithoutLease;
     credentials.tenure = is_leased ? Tenure::leased : Tenure::closed;
+  } else if (own_.peer_lock != 0 && holder_.last_served != SavedHolder::kNobody && !accepts_new_peer_ &&
+             can_date_holder()) {
+    // Without that date the peer must be the younger, and each end would ask the other to reopen for ever.
+    credentials.tenure = Tenure::inherited;
   }
   return credentials;
 }
@@ -134,7 +141,7 @@ Fence::Verdict Fence::judge_peer(const Credentials& peer, std::optional<Time> ma
 // After a reboot nothing dates the holder. That is no loss if it was never served, and the peer follows the last that
 // was.
 bool Fence::needs_no_date(const Credentials& peer) const {
-  if (peer.longest_freeze > Duration{} || disk_->uptime().since(holder_.admitted)) return false;
+  if (peer.longest_freeze > Duration{} || can_date_holder()) return false;
   return accepts_new_peer_ || holder_.last_served == SavedHolder::kNobody || descends_from(peer, holder_.last_served);
 }
 

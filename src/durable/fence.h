@@ -87,6 +87,7 @@ class Fence {
 
   Duration patience() const;
   bool may_be_older_than_holder(const Credentials& peer) const;
+  bool can_date_holder() const { return disk_->uptime().since(holder_.admitted).has_value(); }
   bool needs_no_date(const Credentials& peer) const;
   Verdict judge_peer(const Credentials& peer, std::optional<Time> made_after);
   Verdict judge_order(const Credentials& peer, std::optional<Time> made_after, Time holder_opened);

@@ -20,8 +20,9 @@ struct Binding {
 
 /// On what terms an end goes on with a peer whose state does not name it.
 enum class Tenure : uint8_t {
-  open,    // It has not attached, or accepts any peer.
-  leased,  // Its lease rules out a successor.
+  open,       // Its state has never attached, or it accepts any peer.
+  inherited,  // Only an earlier incarnation of its state has attached.
+  leased,     // Its lease rules out a successor.
   closed,
 };
 

@@ -143,7 +143,7 @@ TEST_F(Restart, FinishedReceiverFailsIfItsNextSenderHasOtherBytes) {
   deliver_and_finish(kDurable);
   wipe(a);
   b.restart();
-  sink = &b.open_sink(kDurable);
+  sink = &b.open_sink({.durable = true, .accepts_new_peer = true});
   bed.run_for(10s);
   sender = &a.open_sender(b, kDurable);
   sender->send({messages[2]});

@@ -52,7 +52,7 @@ TEST_F(SavedEnd, AcknowledgesNoMoreStepsOnceAReceiverHasLostThem) {
 }
 
 TEST_F(SavedEnd, LeavesASenderWithoutATimeoutWaitingForItsReceiver) {
-  sender = &a.open_sender(b, {.durable = true, .timeout = kForever, .seekable = true});
+  sender = &a.open_sender(b, {.durable = true, .timeout = kForever, .seekable = true, .accepts_new_peer = true});
   bed.run_for(60s);
   EXPECT_EQ(sender->state(), StreamState::opening);
   b.open_sink(kHasty);

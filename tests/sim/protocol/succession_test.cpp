@@ -417,6 +417,23 @@ TEST_F(Succession, SuccessorThatIsRefusedKeepsItsPredecessorOut) {
   EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
 }
 
+TEST_F(Succession, SenderThatRestartedBeforeItsSuccessorRefusesAWipedReceiver) {
+  deliver_all(kSeekable);
+  cut_off(a);
+  a.restart();
+  sleeper = &a.open_sender(b, kSeekable);
+  bed.run_for(10ms);
+  replace_disk(other, a.host.disk().files());
+  other.open_sender(b, kSeekable).send({messages[0]});
+  ASSERT_NE(bed.run_until([&] { return sink->messages.size() > messages.size(); }), kForever);
+  other.host.pause();
+  wipe(b);
+  b.open_sink(kSeekable);
+  bed.filter = nullptr;
+  bed.run_for(2s);
+  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
+}
+
 TEST_F(Succession, EndThatHasAttachedGoesOnWithAnEmptyPeerOnlyOnceItIsReopened) {
   for (Machine* wiped : {&a, &b}) {
     for (Machine* machine : {&a, &b}) wipe(*machine);

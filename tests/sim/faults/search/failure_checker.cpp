@@ -89,28 +89,25 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
 bool FailureChecker::may_have_lapsed(const Incarnation& end) const {
   using namespace std::chrono_literals;
   const auto& peers = stream_.ends[other(end.role)].incarnations;
-  const bool has_new_lock = std::ranges::any_of(stream_.ends[end.role].incarnations,
-                                                [&](const Incarnation& rival) { return rival.lock != end.lock; });
-  const bool has_a_twin = std::ranges::any_of(stream_.ends[end.role].incarnations, [&](const Incarnation& rival) {
-    return rival.lock != end.lock && abs(rival.opened - end.opened) < (stream_.ages_are_blurred ? 50ms : 5ms);
-  });
   return stream_.durable && std::ranges::any_of(end.freezes, [&](const Freeze& freeze) {
            const bool had_lease = end.first_flowed < freeze.ended;
            const Duration limit = had_lease ? 2200ms : 750ms;
            return std::ranges::any_of(peers, [&](const Incarnation& peer) {
              if (peer.closed_at < freeze.ended) return false;
-             const bool cannot_date_holder = has_new_lock && peer.opened > freeze.began - (freeze.ended - end.opened) &&
-                                             peer.boot != peers.front().boot;
              const bool was_away =
                  peer.opened >= freeze.began + (had_lease ? limit : -50ms) || peer.lock != peers.front().lock;
-             return (freeze.lasts(limit) && was_away) || (freeze.lasts(250ms) && (cannot_date_holder || has_a_twin));
+             return freeze.lasts(limit) && was_away;
            });
          });
 }
 
+// Either the peer has lost its state while this end was attached, or it has come back without one a lease later.
 bool FailureChecker::may_be_forgotten(const Incarnation& end) const {
-  return stream_.durable && !stream_.ends[end.role].accepts_new_peer && end.first_flowed != kNever &&
-         (stream_.ends[other(end.role)].state_lost_at >= end.opened || stream_.ends[other(end.role)].had_two_at_once);
+  const EndCase& peer = stream_.ends[other(end.role)];
+  if (!stream_.durable || stream_.ends[end.role].accepts_new_peer || !peer.lost_state()) return false;
+  const Duration lease = std::chrono::milliseconds(stream_.ages_are_blurred ? 2900 : 3000);
+  return (end.first_flowed != kNever && (peer.state_lost_at >= end.opened || peer.had_two_at_once)) ||
+         peer.incarnations.back().opened - (end.opened - end.clock_jumps) >= lease;
 }
 
 // It has a rival with another lock. Either that one was not heard in time to be dated, or the peer has rebooted since
