@@ -55,7 +55,6 @@ class Trial {
     asked_.set(rank);
     Agreement::Request request{.progress = {held_[rank], 5}, .newcomers = static_cast<uint32_t>(pick(3))};
     if (random_.chance(0.05)) request.excluded.set(pick(size_));
-    named_ |= request.excluded;
     if (random_.chance(0.2)) request.unreached.set(pick(size_));
     if (random_.chance(0.2)) ranks_[rank].set_applicants({{.card = {random_.next()}, .ticket = 1}});
     ranks_[rank].request(request);
@@ -141,14 +140,11 @@ class Trial {
   }
 
   std::string check() {
-    // The wish to exclude a rank may have died with those that voted for it.
-    const bool is_in_doubt =
-        std::ranges::any_of(ranks_in(killed_), [this](int dead) { return (ranks_[dead].bypassed() & named_).any(); });
     for (int rank = 0; rank < size_; ++rank) {
       const Knowledge& known = ranks_[rank].knowledge();
       const Status status = ranks_[rank].status();
       if (!killed_[rank] && status == Status::open) return "it never ends";
-      if (!has_false_silences_ && !is_in_doubt && status == Status::no_quorum) return "a quorum was refused";
+      if (!has_false_silences_ && status == Status::no_quorum) return "a quorum was refused";
       if (!known.is_decided) continue;
       if (decision_.value_or(known.proposal) != known.proposal) return "two decisions";
       decision_ = known.proposal;
@@ -171,7 +167,6 @@ class Trial {
   std::vector<Agreement> ranks_;
   std::vector<uint64_t> held_;
   RankSet asked_;
-  RankSet named_;
   RankSet killed_;
   std::vector<Blob> sent_;
   std::optional<Decision> decision_;

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "collective/random_job.h"
+#include "support/known_fault.h"
 
 namespace taketurns::collective {
 namespace {
@@ -201,6 +202,7 @@ TEST_P(FaultSearch, EveryFaultShowsInTimeAndNamesItsRank) {
     SCOPED_TRACE(fmt::format("fault {} of ranks {} at {}\n{}", static_cast<int>(fault), victims,
                              to_string(struck.time_since_epoch()), job.history()));
     const std::optional<Time> timed_out = end_of_wait_for_a_victim(job, victims);
+    expect_known_fault(timed_out.has_value(), "a receive from any source waited for its timeout", Shows::by_chance);
     const Time limit = timed_out ? *timed_out + 2s : struck + RandomJob::kLongTimeout;
     expect_success_from_stage(job, fault == Fault::cut || timed_out ? 2 : 1);  // Either may outlast the first stage.
     for (const Record& record : job.records) {
