@@ -15,7 +15,13 @@ design makes the second world impossible as often as it can, so that few healthy
 
 ## The argument
 
-[The protocol](../docs/internals/protocol.md#fencing) has the rules. Let S be frozen from before its successor N is opened until N has delivered something.
+[The protocol](../docs/internals/protocol.md#fencing) has the rules.
+
+**A receiver's hand-overs.** A receiver R hands a message over only within 3 s of a stamp that its sender has echoed. The sender echoes only while R is its holder, and only after saving that.
+So it admits a successor after R's last stamp, and keeps that one waiting for 3.25 s, also across its own restart. R has stopped by then, whatever kept it away.
+Release 0.4 judged a lease only at an admission, and only after a freeze that it had noticed, so [it was no lease](bugs/replaced-receiver-handed-messages-over.md).
+
+**A process that wakes.** Let S be frozen from before its successor N is opened until N has delivered something.
 S wakes and meets a peer P.
 
 - **P served N.** Then S has an old epoch, or it is a newcomer that has been frozen, which must prove that it was opened after N. It cannot have N's
@@ -25,40 +31,50 @@ S wakes and meets a peer P.
 - **P's state does not name N.** N had another lock than S, which is alive, so N waited 3.25 s after its admission. S was frozen throughout. P was
   opened after that wait, and its state was saved before the wait began. So S has 3 s of freeze for which neither P's life nor P's state accounts, and it has lapsed.
 
-Only lengths of time are compared, each on one host's monotonic clock. Both ends make the last check. A delay can only make the peer's
+Only lengths of time are compared, each on one host's time since boot, which goes on during a suspension. Both ends make the last check. A delay can only make the peer's
 verdict too lenient, so that one is final when it says "lapsed". It can only make the sleeper's own too strict, so that one waits 0.5 s for fresh credentials.
 
-A freeze is forgiven once the peer has echoed the end's count of wakes. A mere heartbeat would not do, since one may have lain in the socket
-since before the successor. An end that was never frozen has no lease to lose, so its peer may be away for the whole timeout.
+A freeze is forgiven once the peer has echoed a stamp from after it. A mere heartbeat would not do, since one may have lain in the socket
+since before the successor. An end that was never frozen waits for a peer whose state names it for the whole timeout.
 
-## A predecessor that the lease does not stop
+**A process that was cut off.** It cannot know whether it was replaced. But it can see that a peer's state does not name it, and then it refuses that peer.
+Release 0.4 called this case impossible, since a peer that was merely down and lost its disk looks the same. That showed only that one must choose between a stale delivery and a
+needless failure. We now choose the failure, as for a frozen end.
 
-The lease says nothing of a predecessor S that was only cut off, or that never attached and was frozen for under 0.8 s. Its peer P may forget the successor N.
+We first meant to refuse every such peer, which needs no clock. That fails the plainest failover, to a standby with an empty folder, and four scripts of the faults need that failover to set up their cases.
+So an end still accepts a new peer while its lease runs, since no peer that knew it can have served a successor yet. A lease says nothing about *which* worker answers, so a receiver must also show
+the stream's cursor, or answer at another address of the name. An opening counts as the start of a lease too, so a process that restarted in its folder refuses an empty peer that was opened 3 s after it.
+That rule is off after a reboot of its own host. The peer must then be the younger to prove its order, and the fault search showed the two ends asking each other to reopen in turn.
 
-**What is impossible.** Take two histories. In both, S hears nothing for a time, and then meets a P that has just been opened on an empty or restored disk.
+Refusing a forgotten *successor* made things worse at first: its predecessor, which the restored state did name, was then served. So a former holder that is refused still leaves its age behind.
 
-1. P was down all that time. This is every sender that starts before its receiver, and every receiver that comes back late.
-2. S was cut off. P served N, and lost its state. N is now dead, frozen or cut off.
+## What remains
 
-S has had the same packets at the same times in both, and P has the same disk. Only N knows the difference, and none of its packets arrives. So S and P
-do the same in both, for as long as N stays away. The first must be going within 5 s, so the second is too. No fact can be demanded of the two ends, since neither has it:
-a launcher's attempt number for S and N would not help, as P has lost N's. It would take a third party that outlives P's disk. The same holds for a short
-freeze in place of the cut, unless each new stream waits as long as the longest freeze that it forgives.
+`EverySuccession` plays 71,232 histories of two or three openings on whole endpoints, and knows their true order. A successor delivered in 54,173. The predecessor then delivered in 647, all in the first three classes below.
+It also fails if the check of the lease, the proof of age, the refusal of a new peer or the rule on freezes is taken out, or if the wait is cut to 2 s.
 
-**What was possible.** These three were wrong, and each has a test that failed.
+| Class | Histories | The healthy run that looks the same |
+| --- | --- | --- |
+| The predecessor never attached, was cut off or frozen for under 0.8 s, and its peer has forgotten the successor. | 432 | A sender that starts before its receiver |
+| It was cut off, and its peer was restored from a copy that names it. | 115 | A peer that was down for a while |
+| It was away for under 3 s, and the successor was served by a peer that never knew the predecessor. | 100 | A new stream between new ends, beside a quick failover |
+| Both ends were replaced, and still reach each other. | Not searched | A job that was suspended, or whose switch was down |
+
+In each, the two ends have had the same packets at the same times and hold the same files as in the healthy run, so they must do the same. The third could be closed by making every new stream wait 3.25 s.
+In the fourth, only the receiver's name can tell, so a sender that has lost its lease [resolves it again](bugs/replaced-pair-served-each-other.md). That does not help while the name still lists the old receiver.
+
+A fact from outside would close all four. A launcher could tell each opening its own attempt number and its peer's latest, since a peer that loses its state is started again and can be told again.
+An earlier version of this page denied that. It is not built. Nothing at all stops a process that is frozen between `receive` and its effect, or a pause that a hypervisor hides from every clock.
+
+## Successors that a peer has forgotten
+
+These three were wrong in the first version of the lease, and each has a test that failed.
 
 | Case | Before | Now |
 | --- | --- | --- |
 | N is running and reachable when P returns | S and N raced, and S could deliver first. | A receiver that has just opened keeps a sender waiting for 0.3 s if that went unserved for 3 s before, or for 0.8 s if it is unknown. Of those that wait, the youngest goes first. |
 | N was frozen for 3 s, and wakes while P serves S | N lapsed, and **S went on for good**. | P fences both, once a round trip has shown that N is the younger. |
 | P lost its state before N came, and N has a copy of S's | N did not wait, so S had no lease. | The state names its last lock, so N tells P of its predecessor, and waits. |
-
-**What a user can still see.** While N is away and P has lost all record of it, P serves S, and hands over and acknowledges its messages. They continue
-the history that P still has, by the digest, or the stream fails with `diverged` or `history_lost`. When a sender N returns, S fails with `fenced`. N
-then goes on, or fails with `diverged` if S sent other bytes, or with `fenced` if it has lapsed. If N never returns, nothing shows that it existed.
-
-If P loses its state twice within one freeze of under 3 s, and N has an empty disk, nobody waits. That is the first history again: a new stream between new ends.
-And the clock must run during a freeze.
 
 ## Options
 
@@ -89,7 +105,10 @@ finished. Without the wait, that one could wake within its lease, meet a restore
 
 | Case | Before | Now |
 | --- | --- | --- |
-| A restart in the same folder | At once | At once |
+| A restart in the same folder | At once | One sync |
+| A backlog whose sender has been silent for 3 s | It was handed over. | It waits. |
+| A peer returns with an empty folder, or an older standby takes over | It went on. | `fenced`, until the stream is reopened |
+| A sender is reopened toward another address | At once | 3.25 s |
 | A new or copied folder, or a reboot | At once | 3.25 s |
 | A freeze of 3 s while the peer is down, or one across the peer's reboot or move | It went on. | `fenced` |
 | A receiver that opens 3 s after it ended, or 0.8 s after a sender that it does not know | At once | 0.3 s |
@@ -97,6 +116,7 @@ finished. Without the wait, that one could wake within its lease, meet a restore
 
 The wait of 0.3 s cannot be shorter. An idle successor finds its restarted receiver after a heartbeat and a reconnection, which take up to 0.2 and 0.1 s. With waits of 250, 220 and
 150 ms, the tests of successors had 6, 16 and 35 failures. So a job now resumes 0.33 s after an hour's outage of its receiver. Its test had allowed 0.30 s, and now allows 0.35 s.
+The wait has since gained 10 ms for the handshake, without which one phase of the heartbeat lost the race.
 
 ## What the fault search found
 
@@ -120,4 +140,4 @@ the peer's own monotonic clock has jumped. It found these faults in the first ve
 
 Two of 30,000 later seeds (7016348 and 7016392) end in a `fenced` that the checker does not allow. Both have a jump of a monotonic clock, and both also fail without the
 rules for a forgotten successor. In the first, a receiver has two jumps and a pause of 2 s while its sender is wiped. In the second, one that has never attached has a jump just before its
-sender is restored. Each probably measures a freeze just over its limit, where the checker counts one just under. Neither is fixed.
+sender is restored. Each probably measures a freeze just over its limit, where the checker counts one just under. The second still fails.

@@ -1,0 +1,34 @@
+# Two replaced ends served each other
+
+## Found by
+
+The tester of the core. The tester of the changes to streams found the cases of a cut and of a standby.
+
+## How it showed
+
+A job was frozen or cut off, and was started again elsewhere. The old ends returned, and delivered other messages beside their successors
+(`durable/woken-pair-delivers-beside-its-successors`, `durable/cut-off-pair-delivers-beside-its-successors`).
+
+## Cause
+
+Each renewed the other's lease, and a sender whose receiver answers never resolved its name again.
+
+## Fix
+
+A sender that has lost its lease attaches again, and only after a new lookup has ended.
+
+The fault stays open if the name or address still leads to the old receiver (`durable/woken-pair-ignores-the-standby-under-its-name`). A
+flow has one session, so it cannot ask a standby without leaving its other streams. Failing every pair that slept together would fail every
+job that is merely suspended.
+
+## Cost
+
+After a cut of 3 s a durable stream waits for one lookup, or for a quarter of its timeout if the name server hangs.
+
+## Test
+
+`AbsentPair.*`, and `Lease.OpenBugTwoEnds*` for the rest.
+
+## Tried and failed
+
+The first fix counted only freezes, and failed a stream whose name had been withdrawn.
