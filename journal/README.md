@@ -60,6 +60,10 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [many-peers](many-peers.md) | In an incast, grant large windows to a few senders at a time. | Stands |
 | [spare-turns](spare-turns.md) | Issue spare grants early, so that the link does not idle between them. | Stands |
 | [names](names.md) | Resolve a host name in the background, and try its addresses one at a time. | Stands |
+| [answering-for-finished-transfers](answering-for-finished-transfers.md) | Let a running peer answer for the finished transfers of its folder. | Stands |
+| [what-only-the-application-knows](what-only-the-application-knows.md) | Leave to the application what no end of a stream can know. | Stands |
+| [limits-of-the-threat-model](limits-of-the-threat-model.md) | Say which suspected holes lie outside the threat model. | Stands |
+| [bytes-that-are-not-checked](bytes-that-are-not-checked.md) | Add no check to shared memory or to decryption in place. | Stands |
 
 ## The data path and the runtime
 
@@ -120,6 +124,8 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [transfer-proofs](transfer-proofs.md) | Have `send` remember its receivers, and read the file again before it reports success. | Stands |
 | [named-transfers](named-transfers.md) | Have the user name each transfer, and guess nothing from paths. | Stands |
 | [sources-in-memory](sources-in-memory.md) | Hold a read lease on a source in memory, or refuse it. | Stands |
+| [holding-handlers](holding-handlers.md) | Hold signal handlers while a collective is unfinished, up to a limit. | Stands |
+| [callbacks-of-hooks](callbacks-of-hooks.md) | Stop a DDP hook's callbacks at their first collective, so that `backward()` never waits. | Stands |
 
 ## The lab
 
@@ -157,6 +163,8 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [bugs/](bugs) | Give each bug a page: how it showed, its cause, its fix, the cost and the test. | A record |
 | [cost-of-correctness](cost-of-correctness.md) | Keep the fixes of release 0.3, although some cost speed. | Stands |
 | [finds/](finds) | Keep the testers' reports on release 0.2, with the causes as they read them. | A record |
+| [restored-tests](restored-tests.md) | Count expected failures apart, and restore the tests that 0.4 loosened. | Stands |
+| [cost-of-evidence](cost-of-evidence.md) | Keep the fixes after 0.4, at their measured cost. | Stands |
 
 ## Earlier control laws
 

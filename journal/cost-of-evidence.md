@@ -1,0 +1,38 @@
+# What the fixes after 0.4 cost
+
+## The problem
+
+Several fixes replace a guess by evidence, and evidence takes time. A call waits for its acknowledgement again, a collective posts its buffers only once
+the signatures agree, and `recv` syncs more often. The fixes stay whatever they cost.
+
+## The figures
+
+Commits 9a5212b5 and d94ac089 ran by turns, four times each, on an idle machine with 32 AMD EPYC cores. Each cell is the range of the runs. The changes were timed only together.
+
+| Case | 0.4 | With the fixes |
+| --- | --- | --- |
+| Barrier | 0.105 to 0.155 ms | 0.143 to 0.204 ms |
+| All-reduce of 4 KB | 0.219 to 0.267 ms | 0.228 to 0.325 ms |
+| Passing 4 KB round a ring | 0.112 to 0.230 ms | 0.104 to 0.191 ms |
+| All-reduce of 4 MB | 5.96 to 6.59 ms | 7.08 to 7.64 ms |
+| A file of 4 KB | 182 to 183 ms | 33 to 37 ms |
+| A file of 300 MB | 372 to 403 ms | 250 to 297 ms |
+| Four rings at 10 Gbit/s, steady slowdown (8 runs) | 1.018 to 1.045 | 1.018 to 1.029 |
+| Their bursts over the bound | 2 of 656 | 1 of 662 |
+
+The collectives are `real_group --ranks 4 --per-host 1 --calls 1000`, the files `bench/interfaces/transfer.py`, and the rings
+`bench/kernel/true_rates.py --seconds 6 rings:10` with random seeds.
+
+A barrier sends 6 packets from each rank where it sent 3.7. The large sum is 16% slower. That was not traced. The likeliest cause is that its buffers are posted
+only after all signatures have come, and posting each after its own peer's signature would be as safe. Files are faster because `recv` no longer lingers for 150 ms.
+
+The PyTorch backend was timed on a busy machine, with two ranks through shared memory, three times each by turns.
+
+| Case | 0.4 | With the fixes |
+| --- | --- | --- |
+| A sum of 4 floats | 29 to 39 µs | 30 to 47 µs |
+| `all_gather_object` | 183 to 374 µs | 266 to 500 µs |
+| A tiny sparse sum | 141 to 165 µs | 210 to 421 µs |
+| A step with the fp16 hook | 6.3 to 7.0 ms | 7.1 to 7.6 ms |
+
+Durable streams were not timed. Each `receive` now reads a clock, and a restart waits for one more sync.
