@@ -96,6 +96,13 @@ TEST_F(Guarded, LetsAFlowWaitInACrowdThoughTwoDrainsInARowFail) {
   EXPECT_FALSE(guard_.suspicion().is_slight());
 }
 
+TEST_F(Guarded, GivesANewCrowdSeveralDrainsToFallInStepBehindAShortQueue) {
+  const auto short_queue = [](Seconds) { return 4 * kLevel; };
+  play(25ms, short_queue);
+  EXPECT_FALSE(guard_.suspicion().is_strong());
+  EXPECT_THAT(play(50ms, short_queue), Contains(competing));
+}
+
 TEST_F(Guarded, LetsAFlowWaitInACrowdWhoseDrainsLeaveItsSlackInAFullBuffer) {
   slack_ = 500us;
   play(200ms, crowd());
