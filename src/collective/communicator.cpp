@@ -140,19 +140,31 @@ void Communicator::change(const ChangeOptions& options, std::function<void(const
   succession_.request(options);
 }
 
+void Communicator::skip(std::function<void(const Succession::Outcome&)> on_outcome,
+                        std::function<void()> on_joined_elsewhere) {
+  if (outcome_) return on_outcome(*outcome_);
+  on_skipped_ = std::move(on_outcome);
+  succession_.request_provisionally([this, report = std::move(on_joined_elsewhere)] {
+    on_skipped_ = nullptr;
+    report();
+  });
+}
+
 void Communicator::on_outcome(const Succession::Outcome& outcome) {
+  outcome_ = outcome;
   if (const auto* next = std::get_if<Succession::Next>(&outcome)) {
     membership_.fail_alone(
         {ErrorCode::aborted, fmt::format("the group has gone on as generation {}", next->charter.generation)});
     const uint64_t dropped = held_at_stop_ - std::min(held_at_stop_, next->charter.collectives + 1);
     ids_in_doubt_.resize(ids_in_doubt_.size() - std::min<size_t>(dropped, ids_in_doubt_.size()));
     callbacks_.on_settled(ids_in_doubt_);
-  } else if (const auto& error = std::get<Error>(outcome_.emplace(outcome)); succession_.is_bound()) {
+  } else if (const auto& error = std::get<Error>(outcome); succession_.is_bound()) {
     membership_.fail_alone(error);
   } else if (phase_ == Phase::open) {
     leave(error);
   }
   if (succession_.is_bound()) finish_closing();
+  if (on_skipped_) std::exchange(on_skipped_, nullptr)(outcome);
   if (!on_outcome_) return;
   meter_.end_call();
   std::exchange(on_outcome_, nullptr)(outcome);

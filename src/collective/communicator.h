@@ -47,8 +47,9 @@ class Communicator {
   void on_witness_change() { scheduler_.resume(); }
   /// Once the collectives so far have ended, agrees on the next generation, which ends this one. Call it once at most.
   void change(const ChangeOptions& options, std::function<void(const Succession::Outcome&)> on_outcome);
-  /// The next change() has this outcome, which was agreed before the program could ask.
-  void keep_outcome(const Succession::Next& next) { outcome_ = next; }
+  /// The same after a failed join, unless another rank has joined. Then `on_joined_elsewhere` is called instead, and
+  /// change() may follow.
+  void skip(std::function<void(const Succession::Outcome&)> on_outcome, std::function<void()> on_joined_elsewhere);
   void give_up_change(const Error& error) { succession_.withdraw(error); }
   size_t applicants() const { return succession_.applicants().size(); }
   /// `on_closed` is posted within two seconds, when every operation has been finished. The endpoint goes on telling
@@ -96,6 +97,7 @@ class Communicator {
   bool has_joined_ = false;
   std::optional<Succession::Outcome> outcome_;  // It is kept for change(), if it comes before that.
   std::function<void(const Succession::Outcome&)> on_outcome_;
+  std::function<void(const Succession::Outcome&)> on_skipped_;
   Phase phase_ = Phase::open;
   std::function<void()> on_closed_;
   Time closing_since_{};

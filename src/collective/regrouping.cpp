@@ -32,13 +32,8 @@ void Regrouping::review() {
   if (!on_end_ || changing_ != nullptr) return;
   if (const std::optional<Succession::Outcome> outcome = std::exchange(outcome_, std::nullopt)) {
     if (const auto* error = std::get_if<Error>(&*outcome)) return end(*error);
-    const auto& next = std::get<Succession::Next>(*outcome);
-    if (!generations_.empty() && next.follows_a_join) {
-      generations_.back().keep_outcome(next);
-      return hand_over();
-    }
     try {
-      open(next);
+      open(std::get<Succession::Next>(*outcome));
     } catch (const Error& error) {
       return end(error);
     }
@@ -47,7 +42,13 @@ void Regrouping::review() {
   if (latest.membership().has_joined()) {
     is_probation_ ? change(&latest, {}) : hand_over();
   } else if (const std::optional<Error>& failure = latest.membership().failure()) {
-    environment_.transport.awake() < last_try_ ? change(&latest, {}) : end(*failure);
+    if (environment_.transport.awake() >= last_try_) return end(*failure);
+    if (is_probation_) return change(&latest, {});
+    changing_ = &latest;
+    latest.skip(std::bind_front(&Regrouping::on_outcome, this), [this] {
+      changing_ = nullptr;
+      hand_over();
+    });
   }
 }
 

@@ -102,11 +102,9 @@ GroupEndpoint::State::~State() {
 
 std::unique_ptr<collective::Environment> GroupEndpoint::State::make_environment() {
   return reactor_.use(Access::read, [&](Access& access) {
-    const auto is_vacant = [this](const Address& peer, Time since) {
+    monitor_.emplace(access.transport(), random_peer_id(), [this](const Address& peer, Time since) {
       return was_refused(peer, since) && is_free_port_of_this_host(peer);
-    };
-    monitor_.emplace(access.transport(), random_peer_id(),
-                     PortChecks{std::bind_front(&State::was_refused, this), is_vacant});
+    });
     // NOLINTNEXTLINE(modernize-make-unique): Clang 14 cannot make an aggregate that way.
     return std::unique_ptr<collective::Environment>(
         new collective::Environment{access.transport(), *monitor_, std::bind_front(&State::was_refused, this),

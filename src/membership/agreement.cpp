@@ -21,12 +21,14 @@ Agreement::Agreement(int rank, int size, Standing standing)
 }
 
 void Agreement::request(const Request& request) {
-  assert(!is_ready_ && request.progress.passed <= request.progress.held);
+  assert(!known_.asked[rank_] && request.progress.passed <= request.progress.held);
   is_ready_ = true;
   for (const int rank : ranks_in(request.unreached)) known_.add_cut({rank_, static_cast<uint32_t>(rank)});
   known_.ready.set(rank_);
   known_.excluded |= request.excluded;
   known_.progress.merge(request.progress);
+  if (request.is_provisional) return;
+  known_.asked.set(rank_);
   known_.wanted = std::min(known_.wanted, request.newcomers);
 }
 
@@ -92,10 +94,10 @@ void Agreement::lead() {
 std::optional<Decision> Agreement::make_proposal() const {
   std::vector<Newcomer> newcomers = known_.applicants;
   std::erase_if(newcomers, std::mem_fn(&Newcomer::is_silent));
-  if (!known_.is_impatient && newcomers.size() < known_.wanted) return std::nullopt;
-  newcomers.resize(std::min<size_t>(newcomers.size(), known_.wanted));
-  return Decision{without_cuts(present(), known_.cuts, standing_), newcomers, known_.progress.held,
-                  known_.progress.passed > 0};
+  const size_t wanted = (present() & ~known_.asked).any() ? 0 : known_.wanted;
+  if (late().any() || (!known_.is_impatient && newcomers.size() < wanted)) return std::nullopt;
+  newcomers.resize(std::min<size_t>(newcomers.size(), wanted));
+  return Decision{without_cuts(present(), known_.cuts, standing_), newcomers, known_.progress.held};
 }
 
 // The ballot is the highest that this rank has heard of, so no vote breaks a promise.

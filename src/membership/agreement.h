@@ -22,6 +22,9 @@ class Agreement {
     RankSet excluded;
     uint32_t newcomers = 0;
     RankSet unreached;  // This rank and any of these cannot both go on.
+    /// The join has failed, and no program has asked. That counts only if no rank has joined, and is otherwise
+    /// followed by the program's own request.
+    bool is_provisional = false;
   };
 
   Agreement(int rank, int size, Standing standing = {});
@@ -57,6 +60,8 @@ class Agreement {
   bool awaits_clearance() const;
   /// The ranks that have not ended, and are neither excluded nor lost.
   RankSet present() const { return all_ & ~(known_.left | known_.dead | known_.excluded | lost_); }
+  /// Those that are present, and whose requests are still needed.
+  RankSet late() const { return present() & ~(known_.progress.passed > 0 ? known_.asked : known_.ready); }
   /// Those whose next step this rank waits for.
   RankSet awaited() const;
   /// Whether these would be a quorum if all the dead were cleared.

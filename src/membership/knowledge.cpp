@@ -28,12 +28,12 @@ void code_set(Decoder& codec, RankSet& set, uint32_t size) {
 }
 
 void code(auto& codec, auto& self) {
-  codec(self.size, self.progress, self.wanted, self.ballot, self.proposed, self.proposal.collectives,
-        self.proposal.has_joined, self.is_decided, self.is_impatient);
+  codec(self.size, self.progress, self.wanted, self.ballot, self.proposed, self.proposal.collectives, self.is_decided,
+        self.is_impatient);
   codec.require(self.size <= kMaxRanksToChange && self.wanted <= kMaxNewcomers && self.proposed <= self.ballot &&
                 std::max(self.ballot.leader, self.proposed.leader) < self.size &&
                 (!self.is_decided || self.is_accepting()));
-  for (auto* set : {&self.ready, &self.excluded, &self.left, &self.dead, &self.voters, &self.cleared,
+  for (auto* set : {&self.ready, &self.asked, &self.excluded, &self.left, &self.dead, &self.voters, &self.cleared,
                     &self.proposal.survivors, &self.votes}) {
     code_set(codec, *set, self.size);
   }
@@ -107,7 +107,7 @@ void Knowledge::merge(const Knowledge& other) {
 
 Blob encode(const Knowledge& knowledge) {
   const size_t newcomers = knowledge.applicants.size() + knowledge.proposal.newcomers.size();
-  Blob bytes(128 + 8 * size_t{knowledge.size} + 2 * sizeof(Newcomer) * newcomers + sizeof(Cut) * knowledge.cuts.size());
+  Blob bytes(128 + 9 * size_t{knowledge.size} + 2 * sizeof(Newcomer) * newcomers + sizeof(Cut) * knowledge.cuts.size());
   Encoder output(bytes);
   code(output, knowledge);
   assert(output.ok());

@@ -72,7 +72,6 @@ struct Decision {
   RankSet survivors;
   std::vector<Newcomer> newcomers;
   uint64_t collectives = 0;  // As Progress::held, so no rank can have succeeded in more.
-  bool has_joined = false;   // Some rank has joined the generation that ends, so its program may have seen it.
 
   bool operator==(const Decision&) const = default;
 };
@@ -99,6 +98,7 @@ struct Knowledge {
 
   bool is_impatient = false;  // Some rank waits for no further applicants.
   std::vector<Cut> cuts;      // In order.
+  RankSet asked;              // Those of the ready whose requests are not provisional.
 
   bool is_accepting() const { return ballot.round > 0 && proposed == ballot; }
   void add_applicant(const Newcomer& applicant);

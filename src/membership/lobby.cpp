@@ -22,28 +22,16 @@ Error restart_without_generation(int rank) {
 
 void Lobby::Series::on_seen(int rank, PeerId process) {
   Partner& partner = partners_.try_emplace(rank, Partner{process}).first->second;
-  if (partner.id != process) partner = {process, closed_, true};
+  if (partner.id != process && !has_joined_) partner = {process, true};
 }
 
-void Lobby::Series::on_greeting(const Greeting& greeting, PeerId own) {
+std::optional<std::string> Lobby::Series::refusal(const Greeting& greeting) const {
   const auto rank = static_cast<int>(greeting.from);
-  on_seen(rank, greeting.seat.card.id);
-  partners_.at(rank).is_new |= greeting.sender_is_new;
-  is_new_ |= greeting.partner == own ? greeting.partner_is_new : greeting.partner != 0;
-}
-
-void Lobby::Series::on_accepted(int rank) {
-  if (!counts(rank)) partners_.at(rank).groups_before = closed_;
-}
-
-void Lobby::Series::on_joined() {
-  is_new_ = false;
-  for (auto& [rank, partner] : partners_) partner.is_new = false;
-}
-
-std::optional<std::string> Lobby::Series::refusal(int rank, uint64_t its_earlier) const {
-  if (!counts(rank) || its_earlier >= earlier(rank)) return std::nullopt;
-  return its_earlier + 1 == earlier(rank) ? last_farewell_ : to_reason(uint64_t{0});
+  const bool is_behind = greeting.earlier < closed_;
+  if (bars(rank, greeting.seat.card.id) || (is_behind && is_new(rank)))
+    return to_reason(restart_without_generation(rank));
+  if (!is_behind) return std::nullopt;
+  return greeting.earlier + 1 == closed_ ? last_farewell_ : to_reason(uint64_t{0});
 }
 
 Lobby::Lobby(PeerMonitor& monitor) : monitor_(monitor) {
@@ -68,10 +56,6 @@ void Lobby::leave(uint64_t serial, const std::string& farewell) {
   }
   if (farewells_.size() >= kMaxFarewells) farewells_.erase(farewells_.begin());
   farewells_[serial] = farewell;
-}
-
-uint64_t Lobby::earlier_in(const Greeting& greeting) const {
-  return greeting.partner == 0 || greeting.partner == monitor_.card().id ? greeting.earlier : 0;
 }
 
 Blob Lobby::on_greeting(PeerId sender, const Address& from, bool is_reply, ByteSpan bytes) {
@@ -101,12 +85,8 @@ std::optional<std::string> Lobby::refusal_of(const Greeting& greeting) {
   }
   const auto entry = series_.find({std::string(greeting.name), greeting.list, greeting.to});
   if (entry == series_.end()) return std::nullopt;
-  Series& series = entry->second;
-  const auto rank = static_cast<int>(greeting.from);
-  if (series.has_begun() && series.is_new(rank)) return to_reason(restart_without_generation(rank));
-  if (greeting.sender_is_new || greeting.partner_is_new) return std::nullopt;
-  if (series.partner(rank) == 0) series.on_seen(rank, greeting.seat.card.id);
-  return series.partner(rank) == greeting.seat.card.id ? series.refusal(rank, earlier_in(greeting)) : std::nullopt;
+  entry->second.on_seen(static_cast<int>(greeting.from), greeting.seat.card.id);
+  return entry->second.refusal(greeting);
 }
 
 void Lobby::on_message(PeerId sender, ByteSpan bytes) {

@@ -23,30 +23,21 @@ class Lobby {
     std::function<void(const Seat& seat, int sender, const Notice&)> on_notice;
   };
 
-  /// The closed groups of one name and list that stated no generation. A pair of processes numbers those that both
-  /// took part in, from their first join on if one has replaced another process. Its neighbours may first see
-  /// it in different groups, so any earlier start could differ between them for ever.
+  /// The closed groups of one name and list that stated no generation. Each process's n-th meets the others' n-th.
   class Series {
    public:
-    /// The first process that is seen at a rank may be late for all groups so far.
     void on_seen(int rank, PeerId process);
-    /// Notes which of the two the greeting calls new.
-    void on_greeting(const Greeting& greeting, PeerId own);
-    /// The rank's group has been accepted for this endpoint's open one.
-    void on_accepted(int rank);
-    void on_joined();
-    /// A group is closing that has met another rank, or has learned that some earlier one did.
-    void on_begun() { has_begun_ = true; }
+    void on_joined() { has_joined_ = true; }
 
     PeerId partner(int rank) const { return partner_at(rank).id; }
-    uint64_t earlier(int rank) const { return closed_ - partner_at(rank).groups_before; }
-    bool is_new() const { return is_new_; }
-    bool is_new(int rank) const { return partner_at(rank).is_new; }
-    bool counts(int rank) const { return !is_new_ && !is_new(rank); }
-    /// Whether a round is over. A process that replaces another then cannot know which round the others have reached.
-    bool has_begun() const { return has_begun_; }
-    /// Why that rank's group with so many earlier ones comes too late, if it does.
-    std::optional<std::string> refusal(int rank, uint64_t its_earlier) const;
+    /// Whether that process has replaced another, and no group has joined since.
+    bool is_new(int rank) const { return partner_at(rank).is_new && !has_joined_; }
+    uint64_t earlier() const { return closed_; }
+    /// A process that replaces another after a round cannot know which round the others have reached, however often it
+    /// tries.
+    bool bars(int rank, PeerId process) const { return has_joined_ && process != partner(rank); }
+    /// Why the greeting's group comes too late, if it does.
+    std::optional<std::string> refusal(const Greeting& greeting) const;
     const std::string& last_farewell() const { return last_farewell_; }
 
    private:
@@ -54,14 +45,12 @@ class Lobby {
 
     struct Partner {
       PeerId id = 0;
-      uint64_t groups_before = 0;
       bool is_new = false;
     };
 
     Partner partner_at(int rank) const { return partners_.contains(rank) ? partners_.at(rank) : Partner(); }
 
-    bool is_new_ = false;
-    bool has_begun_ = false;
+    bool has_joined_ = false;
     uint64_t closed_ = 0;
     std::string last_farewell_;
     std::map<int, Partner> partners_;
@@ -78,8 +67,6 @@ class Lobby {
   Registry& registry() { return registry_; }
   size_t open_groups() const { return open_.size(); }
   Series& series_of(const Ticket& ticket) { return series_[{ticket.name, ticket.list, ticket.rank}]; }
-  /// Greeting::earlier, as far as it concerns this process.
-  uint64_t earlier_in(const Greeting& greeting) const;
 
  private:
   struct Entry {
@@ -102,7 +89,6 @@ class Lobby {
   std::map<std::string, uint64_t, std::less<>> latest_generations_;
 };
 
-/// The failure of both sides, if a rank has restarted in a Series that has begun.
 Error restart_without_generation(int rank);
 
 }  // namespace taketurns::collective

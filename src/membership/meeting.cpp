@@ -68,7 +68,6 @@ Meeting::~Meeting() {
 
 void Meeting::close() {
   is_closed_ = true;
-  if (has_met_any()) series_.on_begun();
   environment_.lobby.leave(own_.serial, roster_.farewell);
 }
 
@@ -89,12 +88,10 @@ std::vector<int> Meeting::unmet() const {
   return ranks;
 }
 
-bool Meeting::has_met_any() const {
-  return std::ranges::any_of(guests_, [](const auto& entry) { return entry.second.is_met; });
-}
-
 // Ranks that retry would otherwise hand one failure round for ever, from each one's last try to another's next.
-void Meeting::on_ended() { is_spent_ = has_met_any(); }
+void Meeting::on_ended() {
+  is_spent_ = std::ranges::any_of(guests_, [](const auto& entry) { return entry.second.is_met; });
+}
 
 void Meeting::give_up_on(int rank) {
   if (guests_.contains(rank)) guests_.at(rank).is_awaited = false;
@@ -140,12 +137,10 @@ Blob Meeting::greeting_for(int rank) const {
                          .to = static_cast<uint32_t>(rank),
                          .seat = own_,
                          .listed = roster_.members[roster_.rank],
-                         .earlier = series_.earlier(rank),
+                         .earlier = series_.earlier(),
                          .partner = series_.partner(rank),
                          .met = guests_.at(rank).seat.value_or(Seat()).serial,
-                         .sender_is_new = series_.is_new(),
                          .partner_is_new = series_.is_new(rank),
-                         .has_begun = series_.has_begun(),
                          .farewell = series_.last_farewell(),
                          .challenge = guests_.at(rank).challenge});
 }
@@ -167,7 +162,9 @@ Blob Meeting::on_greeting(const Greeting& greeting, const Address& from, bool is
   guest.heard_from = from;
   guest.last_heard = roster_.transport.awake();
   // A rank behind NAT greets from another address too, but it has the same list.
-  if (is_reply || is_same(greeting.listed, roster_.members[rank])) return admit(greeting, guest);
+  if (is_reply || is_same(greeting.listed, roster_.members[rank]))
+    return series_.bars(rank, greeting.seat.card.id) ? turn_restart_away(greeting, from, is_reply)
+                                                     : admit(greeting, guest);
   guest.stranger_since = std::min(guest.stranger_since, roster_.transport.awake());
   if (!guest.seat && roster_.transport.awake() >= guest.stranger_since + kTimeToAnswer) callbacks_.on_stranger(rank);
   return greeting_for(rank);
@@ -191,34 +188,33 @@ Blob Meeting::on_claim(const Greeting& greeting) {
   return reason ? encode(greeting.refusal(*reason)) : Blob();
 }
 
+// Nothing answers a reply, and this process may exit before the other greets it.
+Blob Meeting::turn_restart_away(const Greeting& greeting, const Address& from, bool is_reply) {
+  const auto rank = static_cast<int>(greeting.from);
+  const std::string reason = to_reason(restart_without_generation(rank));
+  Blob refusal = encode(greeting.refusal(reason));
+  if (is_reply) environment_.monitor.links().greet(from, refusal);
+  on_refusal(rank, reason);
+  return refusal;
+}
+
 Blob Meeting::admit(const Greeting& greeting, Guest& guest) {
   const auto rank = static_cast<int>(greeting.from);
   const Seat& seat = greeting.seat;
-  series_.on_greeting(greeting, own_.card.id);
-  if (!series_.counts(rank) && (series_.has_begun() || greeting.has_begun)) {
-    series_.on_begun();
-    const Error error = restart_without_generation(series_.is_new(rank) ? rank : roster_.rank);
-    give_up_on(rank);
-    callbacks_.on_refused(rank, error);
-    return encode(greeting.refusal(to_reason(error)));
-  }
-  const uint64_t its_earlier = environment_.lobby.earlier_in(greeting);
-  const std::optional<std::string> reason = series_.refusal(rank, its_earlier);
+  series_.on_seen(rank, seat.card.id);
+  const std::optional<std::string> reason = series_.refusal(greeting);
   guest.is_behind = reason.has_value();
   if (reason) return encode(greeting.refusal(*reason));
-  // A rank that is behind must catch up without failing the others' groups by way of a new process.
-  const auto counts = [this](int other) { return series_.counts(other); };
-  const auto is_unproved = [&](const auto& entry) { return counts(entry.first) && !entry.second.is_met; };
-  if (is_spent_ && (ticket_.generation || !counts(rank)) && !guest.seat.value_or(Seat()).is(seat)) {
+  if (is_spent_ && ticket_.generation && !guest.seat.value_or(Seat()).is(seat)) {
     give_up_on(rank);
     return {};
   }
-  if (!counts(rank) && std::ranges::any_of(guests_, is_unproved)) return greeting_for(rank);
-  if (counts(rank) && its_earlier > series_.earlier(rank)) {
-    on_refusal(rank, its_earlier == series_.earlier(rank) + 1 ? greeting.farewell : "");
+  if (greeting.earlier > series_.earlier()) {
+    const std::string restart = to_reason(restart_without_generation(roster_.rank));
+    const bool has_restarted = greeting.partner == own_.card.id ? greeting.partner_is_new : greeting.partner != 0;
+    on_refusal(rank, has_restarted ? restart : greeting.earlier == series_.earlier() + 1 ? greeting.farewell : "");
   } else if (!guest.seat || guest.seat->card.id != seat.card.id || guest.seat->serial <= seat.serial) {
     guest.seat = seat;
-    series_.on_accepted(rank);
     if (greeting.partner == own_.card.id && greeting.met == own_.serial) confirm(rank);
   }
   return greeting_for(rank);

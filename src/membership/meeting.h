@@ -56,7 +56,6 @@ class Meeting {
     uint64_t challenge = 0;  // Its latest.
   };
 
-  bool has_met_any() const;
   void greet_all();
   void check_missing(int rank);
   Blob greeting_for(int rank) const;
@@ -64,6 +63,7 @@ class Meeting {
   bool is_for_later_group(const Greeting& greeting) const;
   Blob on_claim(const Greeting& greeting);
   Blob admit(const Greeting& greeting, Guest& guest);
+  Blob turn_restart_away(const Greeting& greeting, const Address& from, bool is_reply);
   void on_refusal(int rank, std::string_view reason);
   void on_notice(const Seat& seat, int sender, const Notice& notice);
   void confirm(int rank);

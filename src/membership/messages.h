@@ -24,14 +24,11 @@ struct Greeting {
   uint32_t to = 0;
   Seat seat;       // Its id is that of the note's sender. Without a serial, this is a refusal.
   Address listed;  // The sender's entry in its own list.
-  /// Without a generation: how many groups of this name and list the sender has closed that counted on `partner`.
+  /// Without a generation: how many groups of this name and list the sender has closed.
   uint64_t earlier = 0;
-  PeerId partner = 0;  // The process that it takes for rank `to`, or zero if it has never seen one.
-  uint64_t met = 0;    // The serial of the recipient's group that it has accepted, or refuses.
-  // The process has replaced another, and no group has joined since. `earlier` then does not count.
-  bool sender_is_new = false;
-  bool partner_is_new = false;
-  bool has_begun = false;  // As Lobby::Series::has_begun().
+  PeerId partner = 0;           // The process that it takes for rank `to`, or zero if it has never seen one.
+  uint64_t met = 0;             // The serial of the recipient's group that it has accepted, or refuses.
+  bool partner_is_new = false;  // That process has replaced another.
   /// Why it refuses, or else how its last such group ended; see to_reason().
   std::string_view farewell;
   /// The sender is no member, and asks to become one. The serial is then its Newcomer::ticket.
@@ -47,8 +44,8 @@ struct Greeting {
   static void fields(auto& self, auto& codec) {
     auto& witness = self.seat.card.witness;
     codec(self.name, self.generation, self.list, self.from, self.to, witness.id, witness.port, self.seat.serial,
-          self.listed, self.earlier, self.partner, self.met, self.sender_is_new, self.partner_is_new, self.has_begun,
-          self.farewell, self.is_application, self.challenge);
+          self.listed, self.earlier, self.partner, self.met, self.partner_is_new, self.farewell, self.is_application,
+          self.challenge);
     codec.require(self.name.size() <= kMaxGroupNameLength && self.from <= INT32_MAX && self.to <= INT32_MAX);
   }
 };

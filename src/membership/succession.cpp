@@ -77,6 +77,11 @@ void Succession::request(const ChangeOptions& change) {
   on_change();
 }
 
+void Succession::request_provisionally(std::function<void()> on_lapse) {
+  on_lapse_ = std::move(on_lapse);
+  request({});
+}
+
 void Succession::stop_awaiting_newcomers() {
   if (request_) request_->patience = {};
   on_change();
@@ -121,7 +126,13 @@ void Succession::review() {
   limit_wait_for_clearance();
   if (agreement.status() == Status::decided) return end(next());
   if (agreement.status() != Status::open) return end(refusal());
-  overdue ? withdraw(*overdue) : gossip.spread();
+  if (overdue) return withdraw(*overdue);
+  gossip.spread();
+  if (!on_lapse_ || agreement.knowledge().progress.passed == 0) return;
+  request_.reset();
+  probing_since_.reset();
+  is_ready_ = false;
+  std::exchange(on_lapse_, nullptr)();
 }
 
 void Succession::tell_agreement() {
@@ -136,7 +147,8 @@ void Succession::tell_agreement() {
     ready_since_ = roster_.transport.awake();
     RankSet excluded;
     for (const int rank : request_->excluded) excluded.set(rank);
-    agreement.request({*progress, excluded, static_cast<uint32_t>(request_->newcomers), *unreached});
+    agreement.request(
+        {*progress, excluded, static_cast<uint32_t>(request_->newcomers), *unreached, on_lapse_ != nullptr});
   }
   if (request_->newcomers > 0) agreement.set_applicants(applicants());
 }
@@ -183,7 +195,7 @@ std::optional<Error> Succession::check_deadlines() {
   const Duration timeout = membership_.timeout();
   if (has_passed(std::min(request_->patience, timeout))) agreement.stop_awaiting_newcomers();
   if (!has_passed(timeout)) return std::nullopt;
-  const RankSet late = agreement.present() & ~agreement.knowledge().ready;
+  const RankSet late = agreement.late();
   if (late.any() && !agreement.may_be_quorum(agreement.present() & ~late)) {
     return Error(ErrorCode::deadline,
                  fmt::format("the change of the group timed out on {} after {}: {} did not ask for it",
@@ -211,7 +223,6 @@ Succession::Next Succession::next() const {
     }
   }
   next.options = next.charter.options_for(rank, options_);
-  next.follows_a_join = decision.has_joined && !charter_.is_probation();
   next.options.timeout = membership_.timeout();
   for (int index = 0; index < std::ssize(decision.newcomers); ++index) {
     const Newcomer& newcomer = decision.newcomers[index];

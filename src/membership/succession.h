@@ -16,7 +16,6 @@ class Succession {
     Charter charter;
     GroupOptions options;
     std::vector<std::pair<int, Newcomer>> to_welcome;  // Each has its new rank.
-    bool follows_a_join = false;                       // Some member's program has been given the generation that ends.
   };
   using Outcome = std::variant<Next, Error>;
 
@@ -38,6 +37,8 @@ class Succession {
   /// Call it when the membership or this rank's progress may have changed.
   void on_change();
   void request(const ChangeOptions& change);
+  /// For a generation whose join has failed. If some rank has joined it, the request lapses and `on_lapse` is called.
+  void request_provisionally(std::function<void()> on_lapse);
   /// A change that this rank has asked for goes ahead with the newcomers that it has.
   void stop_awaiting_newcomers();
   /// This rank takes no further part, and ends with this error unless it has ended.
@@ -82,6 +83,7 @@ class Succession {
   DeadlineTimer timer_;
   std::unique_ptr<Ballots> ballots_;
   std::optional<ChangeOptions> request_;
+  std::function<void()> on_lapse_;  // It is set while that is provisional.
   Time ready_since_{};
   std::optional<Time> probing_since_;
   std::optional<Time> clearance_due_;

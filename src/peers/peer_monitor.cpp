@@ -20,10 +20,10 @@ constexpr Duration kTimeToValidate = std::chrono::milliseconds(250);
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(Core& core, PeerId id, PortChecks ports)
+PeerMonitor::PeerMonitor(Core& core, PeerId id, IsVacant is_vacant)
     : core_(core),
       id_(id),
-      ports_(std::move(ports)),
+      is_vacant_(std::move(is_vacant)),
       links_(core, id,
              {.route_to = std::bind_front(&PeerMonitor::route_to, this),
               .on_message = std::bind_front(&PeerMonitor::on_message, this),
@@ -131,7 +131,7 @@ void PeerMonitor::make_room() {
 }
 
 bool PeerMonitor::is_vacant(const Address& address, Duration silence) const {
-  return ports_.is_vacant(address, core_.now() - silence);
+  return is_vacant_ && is_vacant_(address, core_.now() - silence);
 }
 
 uint64_t PeerMonitor::send(PeerId peer, ByteSpan message) {

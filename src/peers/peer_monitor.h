@@ -7,16 +7,6 @@
 
 namespace taketurns {
 
-/// What an endpoint knows of a peer's UDP port since the given time.
-struct PortChecks {
-  using Check = std::function<bool(const Address&, Time since)>;
-
-  /// ICMP has said that it is closed. A firewall may say so too.
-  Check was_refused = [](const Address&, Time) { return false; };
-  /// It is also on this host, and free. No firewall can make that so, and it needs no witness.
-  Check is_vacant = [](const Address&, Time) { return false; };
-};
-
 /// An endpoint's one failure detector. It probes the peers that its Subscriptions watch, judges them by those probes
 /// and by the witness, and tells the monitors of the whole job what it finds. Each loss is logged once.
 ///
@@ -36,7 +26,11 @@ class PeerMonitor {
         [](PeerId, const Address&, bool, ByteSpan) { return Blob(); };
   };
 
-  PeerMonitor(Core& core, PeerId id, PortChecks ports = {});
+  /// Returns whether an address is this host's own, has refused a packet since the given time, and has a free port. No
+  /// firewall can make that so, and it needs no witness.
+  using IsVacant = std::function<bool(const Address&, Time since)>;
+
+  PeerMonitor(Core& core, PeerId id, IsVacant is_vacant = nullptr);
 
   PeerCard card() const { return {id_, witness_ ? witness_->card() : Witness::Card()}; }
   Time now() const { return core_.now(); }
@@ -135,7 +129,7 @@ class PeerMonitor {
 
   Core& core_;
   const PeerId id_;
-  PortChecks ports_;
+  IsVacant is_vacant_;
   Handlers handlers_;
   std::unique_ptr<Witness> witness_;
   PeerLinks links_;

@@ -121,8 +121,7 @@ void PeerMonitor::update_probing(Peer& peer) {
   }
 }
 
-// A box on the path can close a plain connection too, so a peer that still shows life has not ended. If the box may
-// also have refused the next dial, the peer's UDP port must be closed as well, which that of a paused one is not.
+// A box on the path can close a plain connection too, so a peer that still shows life has not ended.
 bool PeerMonitor::has_ended(Peer& peer) {
   const Time now = core_.awake();
   const Sight sight = sight_of(peer.card);
@@ -136,9 +135,7 @@ bool PeerMonitor::has_ended(Peer& peer) {
     return false;
   }
   if (sight == Sight::closed && target) witness_->recheck(*target);
-  const bool is_confirmed = sight == Sight::ended || (sight == Sight::refused && target &&
-                                                      ports_.was_refused(target->host, core_.now() - kSilentAfter));
-  return is_confirmed && misses_probes(peer) &&
+  return sight == Sight::ended && misses_probes(peer) &&
          now >= std::max(last_sign, std::min(peer.witness_ended, asked_since(peer))) + kSilentAfter;
 }
 

@@ -156,7 +156,7 @@ class TcpWitness : public Witness {
   struct End {
     Sight sight;
     Signing signing;
-    bool is_translated;
+    bool is_proxied;
     std::vector<std::byte> warnings;
   };
 
@@ -271,7 +271,7 @@ class TcpWitness : public Witness {
     peer.connecting_until.reset();
     has_changed_ = true;
     if (peer.end && peer.end->sight == Sight::closed)
-      peer.end->sight = error == ECONNREFUSED && peer.end->is_translated ? Sight::refused : Sight::ended;
+      peer.end->sight = error == ECONNREFUSED && peer.end->is_proxied ? Sight::refused : Sight::ended;
   }
 
   void count(const Connection& connection, int change) {
@@ -404,7 +404,8 @@ class TcpWitness : public Witness {
       return false;
     }
     const WitnessHandshake::Path path{local_address(connection.socket.get()), *peer,
-                                      connection.signing == Signing::signed_segments};
+                                      connection.signing == Signing::signed_segments, tcp_clock(connection.socket),
+                                      take_syn(connection.socket)};
     connection.handshake.emplace(*crypto_, connection.secret, path);
     return true;
   }
@@ -477,7 +478,7 @@ class TcpWitness : public Witness {
     if (peer.connections == 0) drop_unanswered_dials(connection.peer);  // They would hold up a new one.
     const bool is_plain = connection.signing == Signing::plain;
     if (size != 0 || (is_plain && (peer.signed_connections > 0 || peer.end))) return;
-    peer.end = {is_plain ? Sight::closed : Sight::ended, connection.signing, connection.handshake->is_translated(),
+    peer.end = {is_plain ? Sight::closed : Sight::ended, connection.signing, connection.handshake->is_proxied(),
                 std::move(connection.received)};
     peer.next_dial = {};
     drop_unanswered_dials(connection.peer);

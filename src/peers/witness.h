@@ -39,7 +39,7 @@ class Witness {
     none,
     connected,
     closed,   // A plain connection was closed in order. Call recheck().
-    refused,  // So was one whose addresses a box had changed. The new dial was refused, as if only that box had ended.
+    refused,  // So was one through a proxy. The new dial was refused, as if only the proxy had ended.
     ended,    // A signed connection was closed in order, or a plain one was and the new dial has failed.
   };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "platform/platform.h"
 #include "taketurns/key.h"
@@ -26,7 +27,8 @@ class WitnessHandshake {
     uint8_t step = 0;
     Need need = Need::vital;
     uint8_t is_signed = 0;
-    std::array<uint8_t, 5> padding{};
+    uint8_t has_own_syn = 0;  // The listener has seen that the dial came from the dialler's own kernel.
+    uint32_t tcp_clock = 0;
     uint64_t dialler = 0;
     uint64_t view = 0;  // A digest of the two addresses, as the sender's kernel has them.
     Nonce nonce{};
@@ -38,6 +40,8 @@ class WitnessHandshake {
     Address own;
     Address peer;
     bool is_signed = false;
+    uint32_t tcp_clock = 0;      // What this end's kernel would put in a timestamp now.
+    std::vector<std::byte> syn;  // The headers of the dial, if this end has accepted it.
   };
 
   /// `secret` is the listener's.
@@ -57,6 +61,8 @@ class WitnessHandshake {
   const Greeting& opening() const { return opening_; }
   /// Whether the two ends see different addresses, as through NAT or a proxy.
   bool is_translated() const { return is_translated_; }
+  /// NAT passes on a dial's timestamp, which has a random offset. A proxy makes its own.
+  bool is_proxied() const { return is_translated_ && !has_own_syn_; }
 
  private:
   static constexpr uint8_t kSteps = 4;
@@ -67,12 +73,13 @@ class WitnessHandshake {
 
   Crypto& crypto_;
   Secret secret_;
-  bool is_signed_;
+  Path path_;
   uint64_t view_;
   uint8_t steps_ = 0;
   Greeting opening_;
   Tag last_tag_{};
   bool is_translated_ = false;
+  bool has_own_syn_ = false;
 };
 
 }  // namespace taketurns

@@ -79,6 +79,7 @@ Descriptor listen_near(const Address& address, const PortRange& ports) {
   for (int port = ports.first; !is_bound && port <= ports.last; ++port)
     is_bound = bind_to(socket, address.with_port(static_cast<uint16_t>(port)));
   checked(is_bound ? 0 : -1, "cannot bind a TCP socket");
+  set_option(socket, IPPROTO_TCP, TCP_SAVE_SYN, 1);
   checked(::listen(socket.get(), SOMAXCONN), "cannot listen on a TCP socket");
   // It is set only now, so that this witness's other sockets may share the port but another witness may not.
   set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
@@ -168,6 +169,20 @@ std::optional<Address> peer_address(const Descriptor& socket) {
   SocketAddress peer;
   if (::getpeername(socket.get(), peer.get(), &peer.length) != 0) return std::nullopt;
   return to_address(peer.get());
+}
+
+uint32_t tcp_clock(const Descriptor& socket) {
+  uint32_t time = 0;
+  socklen_t size = sizeof time;
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_TIMESTAMP, &time, &size);
+  return time;
+}
+
+std::vector<std::byte> take_syn(const Descriptor& socket) {
+  socklen_t size = 256;
+  std::vector<std::byte> headers(size);
+  headers.resize(::getsockopt(socket.get(), IPPROTO_TCP, TCP_SAVED_SYN, headers.data(), &size) == 0 ? size : 0);
+  return headers;
 }
 
 void keep_to_own_nic(const Descriptor& socket) {

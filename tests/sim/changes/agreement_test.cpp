@@ -236,7 +236,8 @@ TEST(Knowledge, TheLargestFitsInOneMessage) {
                           every_other,
                           false,
                           true,
-                          std::vector(kMaxCuts, Cut{kMaxRanksToChange - 1, kMaxRanksToChange - 1})};
+                          std::vector(kMaxCuts, Cut{kMaxRanksToChange - 1, kMaxRanksToChange - 1}),
+                          every_other};
   EXPECT_LT(encode(largest).size(), MessagePipe::kMaxMessageSize - 100);
   EXPECT_TRUE(parse_knowledge(encode(largest)) == largest);
 }

@@ -99,6 +99,26 @@ TEST(Shrink, ASecondDeathAtAnyMomentOfTheChangeIsHandled) {
   EXPECT_GT(changed_twice, 0);
 }
 
+// One rank's program is slow, and all of them then exclude another.
+TEST(Shrink, AGenerationThatOnlySomeHaveJoinedIsChangedByEveryProgram) {
+  int failed_at_once = 0;
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    ElasticJob job(5, seed);
+    job.loss = 0.2;
+    job.wish = [](int, const Stay& stay) {
+      return stay.generation < 2 ? std::optional(ChangeOptions{std::vector(stay.generation, 2)}) : std::nullopt;
+    };
+    job.delay = [&](int host) { return host == 3 && job.career(host).stays.size() == 2 ? 7s : 0s; };
+    while (job.career(0).stays.size() < 2) job.pass(10us);
+    failed_at_once += job.career(3).stays.size() < 2 ? 1 : 0;
+    job.abort_latest(0);
+    job.pass(10s);
+    expect_one_group(job, {0, 1, 3, 4});
+  }
+  EXPECT_GT(failed_at_once, 0);
+}
+
 TEST(Shrink, OneSurvivorIsEnoughIfTheOthersAreProvedDead) {
   for (const int size : {8, 64}) {
     ElasticJob job(size);

@@ -94,6 +94,10 @@ class ElasticJob : public SimulatedJob {
     wake_witnesses();
   }
 
+  void abort_latest(int host) {
+    hosts[host].run([=, this] { std::static_pointer_cast<Program>(process(host).program)->abort(); });
+  }
+
   /// With `one_way`, only what those hosts send is lost.
   void separate(const std::set<int>& side, bool one_way = false) {
     is_cut = [=](int from, int to) {
@@ -142,6 +146,8 @@ class ElasticJob : public SimulatedJob {
       career_.stays.push_back({0, career_.host, job_.options().members});
       later(0s, [this] { sum(); });
     }
+
+    void abort() { group_->abort("enough"); }
 
     void apply(const Address& member) {
       GroupOptions options = job_.options();

@@ -73,8 +73,8 @@ TEST(Generations, OfOneNameMayBeOpenTogether) {
   job.expect_to_sum();
 }
 
-// Its first process could be late for the first of those groups, and must not take a later one for that.
-TEST(ReusedNames, MeetARestartedRankHoweverManyWereGivenUp) {
+// Each of its processes could be late for the first of those groups, and must not take a later one for that.
+TEST(ReusedNames, MeetARestartedRankOnlyOnceItHasMadeAsManyAsWereGivenUp) {
   RetryingJob job(2, std::nullopt);
   job.start(0);
   for (int tries = 0; tries < 5; ++tries) job.retry(0);
@@ -83,8 +83,13 @@ TEST(ReusedNames, MeetARestartedRankHoweverManyWereGivenUp) {
   job.pass(500ms);
   EXPECT_THAT(job.error_of(1), HasSubstr("rank 0 left the group"));
   job.hosts[1].kill();
-  job.retry(0);
   job.start(1);
+  for (int tries = 0; tries < 5; ++tries) {
+    job.all_reduce(1, 10);
+    job.pass(500ms);
+    EXPECT_THAT(job.error_of(1), HasSubstr("rank 1 has restarted"));
+    job.retry(1);
+  }
   job.expect_to_sum();
 }
 

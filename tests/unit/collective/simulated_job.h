@@ -64,7 +64,7 @@ class SimulatedWitness : public Witness {
 /// As a GroupEndpoint, whose calls go to its latest group.
 struct Process {
   Process(Core& core, SimulatedTcp& tcp, const Witness::Card& card)
-      : monitor(core, card.id, {.is_vacant = [this](const Address& peer, Time) { return peer == vacant; }}),
+      : monitor(core, card.id, [this](const Address& peer, Time) { return peer == vacant; }),
         environment{core, monitor} {
     monitor.set_witness(std::make_unique<SimulatedWitness>(tcp, card));
   }

@@ -10,6 +10,7 @@
 
 #include "os/descriptor.h"
 #include "peers/witness_handshake.h"
+#include "peers/witness_sockets.h"
 #include "sockets/socket_address.h"
 #include "support/eventually.h"
 
@@ -313,9 +314,10 @@ void write_greeting(const Descriptor& socket, const Greeting& greeting) {
 /// Two witnesses that have connected through a box without the key.
 struct ProxiedWitness : testing::Test {
   void SetUp() override {
-    ASSERT_EQ(bind(listener.get(), SocketAddress(kLoopback).get(), sizeof(sockaddr_in)), 0);
+    const Address proxy = Address::ipv4(0x7f000002, 0);
+    ASSERT_EQ(bind(listener.get(), SocketAddress(proxy).get(), sizeof(sockaddr_in)), 0);
     ASSERT_EQ(listen(listener.get(), 8), 0);
-    target = {{other->card().id, local_address(listener.get()).port}, kLoopback};
+    target = {{other->card().id, local_address(listener.get()).port}, proxy};
     own->watch(target);
     halves = {Descriptor(accept(listener.get(), nullptr, nullptr)), dial_plainly(other->card().port)};
     for (size_t step = 0; step < recorded.size(); ++step)
@@ -355,6 +357,25 @@ TEST_F(ProxiedWitness, DoesNotTakeTheEndOfTheProxyForThePeers) {
   listener = {};
   close_and_recheck();
   EXPECT_TRUE(comes_to(*own, target.card, Sight::refused));
+}
+
+// This dialler sees other addresses than the listener, as behind NAT, but its own kernel has made the connection.
+TEST(Witness, TakesARefusalForAnEndThroughNat) {
+  const std::unique_ptr<Witness> own = make();
+  const Witness::Card gone = make()->card();
+  const std::unique_ptr<Crypto> crypto = make_system_crypto();
+  Descriptor socket = dial_plainly(own->card().port);
+  WitnessHandshake handshake(*crypto, witness_secret(kKey, own->card().id), {.tcp_clock = tcp_clock(socket)});
+  for (std::optional next = handshake.open(gone.id, {}); next; next = handshake.reply()) {
+    write_greeting(socket, *next);
+    ASSERT_TRUE(handshake.read(read_greeting(socket).value()));
+  }
+  ASSERT_TRUE(handshake.is_translated());
+  socket = {};
+  ASSERT_TRUE(comes_to(*own, gone, Sight::closed));
+  own->recheck({gone, kLoopback});
+  EXPECT_TRUE(comes_to(*own, gone, Sight::ended));
+  EXPECT_FALSE(own->has_ended_without_warning(gone, 1));
 }
 
 TEST_F(ProxiedWitness, BelievesNoRecordedGreetings) {
