@@ -1,5 +1,7 @@
 # Ending a call
 
+The last words that this page chose have since been [deleted](bugs/last-words-go-unacknowledged.md).
+
 ## The problem
 
 A 4 KB all-reduce of four ranks took 27 ms over a round trip of 10 ms, and an all-to-all 22 where Gloo took 12. After its data, a call waited for the data's

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "crypto/system_crypto.h"
 #include "os/descriptor.h"
 #include "peers/witness_handshake.h"
 #include "peers/witness_sockets.h"
