@@ -78,6 +78,7 @@ void Knowledge::add_cut(const Cut& cut) {
 void Knowledge::merge(const Knowledge& other) {
   assert(size == other.size);
   ready |= other.ready;
+  asked |= other.asked;
   excluded |= other.excluded;
   left |= other.left;
   dead |= other.dead;

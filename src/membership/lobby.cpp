@@ -22,8 +22,10 @@ Error restart_without_generation(int rank) {
 
 void Lobby::Series::on_seen(int rank, PeerId process) {
   Partner& partner = partners_.try_emplace(rank, Partner{process}).first->second;
-  if (partner.id != process && !has_joined_) partner = {process, true};
+  if (partner.id != process) partner = {process, true, partner.joined};
 }
+
+void Lobby::Series::on_joined(int rank, PeerId process) { partners_[rank] = {process, false, process}; }
 
 std::optional<std::string> Lobby::Series::refusal(const Greeting& greeting) const {
   const auto rank = static_cast<int>(greeting.from);
@@ -85,8 +87,11 @@ std::optional<std::string> Lobby::refusal_of(const Greeting& greeting) {
   }
   const auto entry = series_.find({std::string(greeting.name), greeting.list, greeting.to});
   if (entry == series_.end()) return std::nullopt;
-  entry->second.on_seen(static_cast<int>(greeting.from), greeting.seat.card.id);
-  return entry->second.refusal(greeting);
+  // A process that no group of this one's has seen may be waiting for this one's own successor.
+  Series& series = entry->second;
+  const auto rank = static_cast<int>(greeting.from);
+  if (series.partner(rank) == 0) series.on_seen(rank, greeting.seat.card.id);
+  return series.partner(rank) == greeting.seat.card.id ? series.refusal(greeting) : std::nullopt;
 }
 
 void Lobby::on_message(PeerId sender, ByteSpan bytes) {

@@ -27,15 +27,15 @@ class Lobby {
   class Series {
    public:
     void on_seen(int rank, PeerId process);
-    void on_joined() { has_joined_ = true; }
+    void on_joined(int rank, PeerId process);
 
     PeerId partner(int rank) const { return partner_at(rank).id; }
     /// Whether that process has replaced another, and no group has joined since.
-    bool is_new(int rank) const { return partner_at(rank).is_new && !has_joined_; }
+    bool is_new(int rank) const { return partner_at(rank).is_new; }
     uint64_t earlier() const { return closed_; }
     /// A process that replaces another after a round cannot know which round the others have reached, however often it
     /// tries.
-    bool bars(int rank, PeerId process) const { return has_joined_ && process != partner(rank); }
+    bool bars(int rank, PeerId process) const { return partner_at(rank).joined.value_or(process) != process; }
     /// Why the greeting's group comes too late, if it does.
     std::optional<std::string> refusal(const Greeting& greeting) const;
     const std::string& last_farewell() const { return last_farewell_; }
@@ -46,11 +46,11 @@ class Lobby {
     struct Partner {
       PeerId id = 0;
       bool is_new = false;
+      std::optional<PeerId> joined;  // The process with which a group has joined.
     };
 
     Partner partner_at(int rank) const { return partners_.contains(rank) ? partners_.at(rank) : Partner(); }
 
-    bool has_joined_ = false;
     uint64_t closed_ = 0;
     std::string last_farewell_;
     std::map<int, Partner> partners_;

@@ -93,6 +93,10 @@ void Meeting::on_ended() {
   is_spent_ = std::ranges::any_of(guests_, [](const auto& entry) { return entry.second.is_met; });
 }
 
+void Meeting::on_joined() {
+  for (const auto& [rank, guest] : guests_) series_.on_joined(rank, roster_.seat_of(rank).value().card.id);
+}
+
 void Meeting::give_up_on(int rank) {
   if (guests_.contains(rank)) guests_.at(rank).is_awaited = false;
 }

@@ -40,7 +40,7 @@ class Meeting {
   void give_up_on(int rank);
   /// The group has failed, or this rank has left it.
   void on_ended();
-  void on_joined() { series_.on_joined(); }
+  void on_joined();
   /// Leaves the roster's farewell in the lobby. No callback is called after this.
   void close();
 
