@@ -7,7 +7,7 @@ The testers of membership and of the core.
 ## How it showed
 
 The scripts in `membership` are `dead-applicants-cost-the-group-its-quorum`, `former-member-cannot-join-the-next-generation`, `grow-throws-out-ranks-that-ask-before-rank-0`,
-`abort-does-not-end-grow-after-a-death`, `stale-generation-waits-after-a-shrink` and `grow-waits-for-a-newcomer-that-has-left`.
+`abort-does-not-end-grow-after-a-death`, `stale-generation-waits-after-a-shrink`, `grow-waits-for-a-newcomer-that-has-left` and `newcomer-offers-the-used-ticket-of-another`.
 
 ## Cause
 
@@ -17,7 +17,7 @@ A generation from a change was not recorded under its group's name.
 ## Fix
 
 Newcomers enter without a vote, and a second agreement after the join gives them one. Silent applicants and the end of patience are part of the shared knowledge.
-Used tickets are remembered, and generations are recorded under their names.
+All members remember used tickets, and generations are recorded under their names.
 
 ## Cost
 

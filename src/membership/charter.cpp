@@ -14,7 +14,8 @@ Charter Charter::next(const Decision& decision) const {
   Charter next{id, generation + (only_confirms ? 0 : 1), std::max<uint64_t>(decision.collectives, 1) - 1};
   for (const int rank : ranks_in(decision.survivors)) next.members.emplace_back(members[rank]).previous = rank;
   for (const Newcomer& newcomer : decision.newcomers)
-    next.members.push_back({.card = newcomer.card, .address = newcomer.address, .admitted = next.generation});
+    next.members.push_back(
+        {.card = newcomer.card, .address = newcomer.address, .admitted = next.generation, .ticket = newcomer.ticket});
   next.id = extend_crc(next.id, collective::bytes_of(std::array{next.generation, next.collectives}));
   for (const Member& member : next.members) next.id = extend_crc(next.id, collective::bytes_of(member.card.id));
   return next;

@@ -48,6 +48,9 @@ Succession::Succession(Environment& environment, Membership& membership, const G
       charter_(charter != nullptr ? *charter : Charter{.generation = options.generation.value_or(0)}),
       timer_(environment.transport, [this] { review(); }) {
   if (charter != nullptr) enter(charter->id);
+  for (const Charter::Member& member : charter_.members) {
+    if (!member.previous) environment.lobby.registry().forget({.card = member.card, .ticket = member.ticket});
+  }
 }
 
 Succession::~Succession() {
@@ -226,7 +229,6 @@ Succession::Next Succession::next() const {
   next.options.timeout = membership_.timeout();
   for (int index = 0; index < std::ssize(decision.newcomers); ++index) {
     const Newcomer& newcomer = decision.newcomers[index];
-    environment_.lobby.registry().forget(newcomer);
     if (rank == 0 || rank == survivors - 1 || std::cmp_equal(newcomer.sponsor, roster_.rank))
       next.to_welcome.emplace_back(survivors + index, newcomer);
   }
