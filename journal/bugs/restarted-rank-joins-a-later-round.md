@@ -18,7 +18,7 @@ Every process counts its groups from its first, and a replacement that is behind
 is refused for good and fails the others' group too, so that retrying cannot carry it into a later round.
 
 **Still open:** ranks that open a new endpoint for each round (`groups/new-endpoint-for-each-round-hides-a-restart`). Each of their groups is its endpoint's first, so
-the packets are those of any job's start.
+nothing counts them. Keeping the count for the whole process has not been tried.
 
 ## Cost
 

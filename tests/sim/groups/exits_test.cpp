@@ -116,7 +116,9 @@ TEST(Exits, FailNoSendWhoseReceiveHadSucceeded) {
     job.is_cut = [](int from, int to) { return from == 1 && to == 0; };
     for (int tag = kSends - 1; tag >= 0; tag -= 2)
       job.hosts[1].run([&, tag] { job.process(1).communicator->receive({}, 0, tag, {}, completion(1, tag)); });
-    job.after(1s, [&] { job.repair(); });
+    job.pass(1s);
+    EXPECT_THAT(succeeded[1], testing::IsEmpty());
+    job.repair();
     for (int step = 0; step < 20'000 && succeeded[1].size() < kSends / 2; ++step) job.pass(100us);
     EXPECT_EQ(succeeded[1].size(), kSends / 2);
     is_killed ? job.kill_visibly(1) : job.close(1);

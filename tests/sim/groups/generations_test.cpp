@@ -173,7 +173,7 @@ TEST(ReusedNames, MeetNoLateRankThoughTheListHasChanged) {
 /// Each rank makes one group after another, while some restart and a pair is cut.
 struct RestartingJob : SimulatedJob {
   RestartingJob(int size, uint64_t seed, std::optional<uint64_t> generation)
-      : SimulatedJob(size, seed, {.timeout = 8s, .silence = 2s}), random(seed), lives(size) {
+      : SimulatedJob(size, seed, {.timeout = 8s, .silence = 2s}), random(seed), lives(size), rounds(size) {
     name_groups("retried", generation);
     for (int rank = 0; rank < size; ++rank) start(rank);
     for (int rank = 0; rank < size; ++rank) sum(rank, 0);
@@ -182,6 +182,7 @@ struct RestartingJob : SimulatedJob {
         kill_visibly(rank);
         later(rank, ++lives[rank], random.up_to(1s), [=, this] {
           start(rank);
+          rounds[rank] = 0;
           sum(rank, lives[rank]);
         });
       });
@@ -197,7 +198,10 @@ struct RestartingJob : SimulatedJob {
   }
 
   void sum(int rank, int life) {
-    all_reduce(rank, 1);
+    data[rank] = {++rounds[rank]};
+    call(rank, [=, this](const Planner& planner) {
+      return planner.all_reduce(bytes(data[rank]), DataType::int32, Reduction::sum);
+    });
     await(rank, life);
   }
 
@@ -205,6 +209,7 @@ struct RestartingJob : SimulatedJob {
     later(rank, life, random.up_to(600ms), [=, this] {
       if (!outcomes[rank].time) return await(rank, life);
       successes += has_succeeded(rank) ? 1 : 0;
+      has_mixed_rounds |= has_succeeded(rank) && data[rank][0] != size() * rounds[rank];
       const auto go_on = [=, this] {
         regroup(rank);
         sum(rank, life);
@@ -215,8 +220,21 @@ struct RestartingJob : SimulatedJob {
 
   Random random;
   std::vector<int> lives;
+  std::vector<int> rounds;  // Each process counts from its own first.
   int successes = 0;
+  bool has_mixed_rounds = false;
 };
+
+TEST(ReusedNames, NeverPairUnequalRoundsWhereverRanksHaveRestarted) {
+  int successes = 0;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    RestartingJob job(std::array{2, 3, 4, 6}[seed % 4], seed, std::nullopt);
+    job.pass(15s);
+    EXPECT_FALSE(job.has_mixed_rounds) << seed;
+    successes += job.successes;
+  }
+  EXPECT_GT(successes, 0);
+}
 
 TEST(Generations, MeetAgainWhereverRanksHaveRestarted) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
