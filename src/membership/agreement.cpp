@@ -21,7 +21,7 @@ Agreement::Agreement(int rank, int size, Standing standing)
 }
 
 void Agreement::request(const Request& request) {
-  assert(!known_.asked[rank_] && request.progress.passed <= request.progress.held);
+  assert(request.progress.passed <= request.progress.held);
   is_ready_ = true;
   for (const int rank : ranks_in(request.unreached)) known_.add_cut({rank_, static_cast<uint32_t>(rank)});
   known_.ready.set(rank_);

@@ -20,7 +20,7 @@ void parse(ByteSpan bytes) {
   if (const std::optional<Knowledge> knowledge = parse_knowledge(bytes)) {
     if (parse_knowledge(encode(*knowledge)) != knowledge) std::abort();
     Agreement agreement(0, static_cast<int>(knowledge->size));
-    agreement.request({.newcomers = 1, .blamed = 0});
+    agreement.request({.newcomers = 1, .unreached = 0b10});
     agreement.hear(*knowledge);
     agreement.advance();
     if (encode(agreement.knowledge()).size() > MessagePipe::kMaxMessageSize) std::abort();
@@ -59,12 +59,14 @@ class Plausible {
 
   Knowledge knowledge() {
     Knowledge made{kRanks,        set(),         set() & set(),
-                   set() & set(), set() & set(), {number(), number(), number(1) == 1},
+                   set() & set(), set() & set(), {number(), number()},
                    number(),      newcomers(),   {number(), number(kRanks - 1)},
                    set(),         set() & set()};
     if (number(1) == 1) made.proposed = made.ballot;
     made.proposal = {set(), newcomers(), number()};
     made.votes = set();
+    made.asked = set();
+    made.cuts = {{number(), number()}};
     made.is_decided = made.is_accepting() && number(1) == 1;
     return made;
   }
