@@ -20,7 +20,7 @@ own, on its way out.
 
 ## Cost
 
-There it replaces one slot of a built-in class.
+There it replaces one slot of a built-in class, and under 3.11 the body of `sys.exit`.
 
 ## Test
 
@@ -28,4 +28,5 @@ There it replaces one slot of a built-in class.
 
 ## Tried and failed
 
-Nothing.
+Watching the class alone passed that test, but not the script. Under 3.11, `sys.exit` makes no instance unless something catches it, so
+it is now made to. Replacing the name `sys.exit` would miss `sys.exit(main())`, which looks it up before the backend has loaded.

@@ -9,6 +9,7 @@
 
 #include "backend.h"
 #include "environment.h"
+#include "exit_status.h"
 #include "futures.h"
 #include "host.h"
 #include "kernels.h"
@@ -161,26 +162,6 @@ struct ToPython {
   py::object operator()(auto plain) const { return py::cast(plain); }
 };
 
-/// A monitor of unwinding frames, which copies the code of a SystemExit that leaves `outermost` to `exit`. It is
-/// native, so that it runs no signal handler and costs other exceptions little.
-py::cpp_function exit_recorder(const py::object& outermost, const py::object& exit) {
-  return py::cpp_function([outermost, exit](py::handle code, py::handle /*offset*/, py::handle exception) {
-    if (code.is(outermost) && PyErr_GivenExceptionMatches(exception.ptr(), PyExc_SystemExit) != 0)
-      exit.attr("code") = exception.attr("code");
-  });
-}
-
-/// Does the same by watching the class. Python reads a SystemExit's code outside all frames only in order to exit.
-void record_exit_without_a_monitor(py::object exit) {
-  static PyObject* const kRecord = exit.release().ptr();
-  reinterpret_cast<PyTypeObject*>(PyExc_SystemExit)->tp_getattro = [](PyObject* self, PyObject* name) {
-    PyObject* const value = PyObject_GenericGetAttr(self, name);
-    if (value != nullptr && PyEval_GetFrame() == nullptr && PyUnicode_CompareWithASCIIString(name, "code") == 0)
-      PyObject_SetAttr(kRecord, name, value);
-    return value;
-  };
-}
-
 }  // namespace
 
 PYBIND11_MODULE(taketurns_torch_native, module) {
@@ -194,6 +175,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   });
   pass_lazy_views_on();
   note_calls_that_never_begin();
+  bind_exit_status(module);
   bind_futures(module);
   bind_signals(module);
   py::class_<SharedGroup, std::shared_ptr<SharedGroup>>(module, "Group", py::module_local())
@@ -242,8 +224,6 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
 #ifdef C10D_BACKEND_HAS_RECONFIGURE
   module.def("unconfigured", unconfigured, without_gil);
 #endif
-  module.def("exit_recorder", exit_recorder);
-  module.def("record_exit_without_a_monitor", record_exit_without_a_monitor);
   module.def("become_helper", become_helper);
   module.def("leave_at_exit", leave_at_exit, without_gil);
 }
