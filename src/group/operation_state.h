@@ -1,10 +1,10 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <mutex>
 #include <thread>
 
+#include "base/steady_condition.h"
 #include "engine/deliveries.h"
 #include "group/attention.h"
 #include "group/group_state.h"
@@ -60,7 +60,7 @@ class Operation::State : public std::enable_shared_from_this<State> {
   const Kind kind_;
   const collective::CallOrder::Id id_;
   std::mutex mutex_;
-  std::condition_variable concluded_;
+  SteadyCondition concluded_;
   std::atomic<Phase> phase_ = Phase::running;  // Once it has ended, the next two never change.
   std::optional<Error> error_;
   int source_ = -1;

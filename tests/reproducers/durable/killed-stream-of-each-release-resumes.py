@@ -1,6 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Both ends of a durable stream are killed in mid-stream under each earlier release, and are run again on this one with
-their state folders and the receiver's saved cursor. Each step must be taken exactly once. CONTROL=1 begins on this release."""
+their state folders and the receiver's saved cursor. Each step must be taken exactly once.
+CONTROL=1 begins on this release."""
 
 import pathlib
 import sys

@@ -51,3 +51,12 @@ def test_an_include_from_a_higher_layer_is_refused(tmp_path, header, is_allowed)
     options = [f"-Droot={ROOT}", f"-Dfolder={tmp_path}", "-Dallowed=base;control"]
     result = subprocess.run(["cmake", *options, "-P", ROOT / "cmake/check-includes.cmake"], capture_output=True)
     assert (result.returncode == 0) == is_allowed
+
+
+def test_no_wait_is_timed_by_the_wall_clock():
+    """See base/steady_condition.h. The variant for any lock may stay in a file that times no wait."""
+    sources = [
+        path for folder in ("src", "bindings") for kind in ("h", "cpp") for path in ROOT.glob(f"{folder}/**/*.{kind}")
+    ]
+    standard = re.compile(r"std::condition_variable\b|std::condition_variable_any.*\.wait_(for|until)\(", re.DOTALL)
+    assert [path for path in sources if standard.search(path.read_text())] == []
