@@ -23,7 +23,7 @@ struct Case {
   std::string_view name;
   std::string_view duration;  // Shorter than the file's, to keep the test quick.
   double most_slowdown;
-  size_t most_late = 0;  // By the replay, in all of the test's runs together.
+  size_t most_late = 0;  // By the replay, in each run.
 
   Scenario scenario(const Overrides& overrides) const {
     std::string text = std::regex_replace(shipped_scenario(name).text, std::regex(R"(duration = "\w+")"),
@@ -59,10 +59,10 @@ INSTANTIATE_TEST_SUITE_P(, EcmpScenario,
                                          Case{"crowded-pod", "10s", 1.30, 1}),
                          testing::PrintToStringParamName());
 
-// A run has about one late burst, but from none to four by chance, so one run cannot judge their rate. A law fails
-// this more often than not from a mean of 1.67 on, as it would a limit of one in a single run.
+// No run should have more than one late burst, but they have up to four. The limit on their sum keeps that from
+// growing.
 TEST(EcmpMesh, TakesTurnsWithinTheBound) {
-  const Case mesh{"mesh-200", "10s", 1.23, 16};
+  const Case mesh{"mesh-200", "10s", 1.23, 1};
   std::vector<std::future<size_t>> runs;
   for (const uint64_t seed : seeds(10)) {
     if (runs.size() >= kThreads) runs[runs.size() - kThreads].wait();
@@ -71,8 +71,9 @@ TEST(EcmpMesh, TakesTurnsWithinTheBound) {
   std::vector<size_t> late;
   std::ranges::transform(runs, std::back_inserter(late), [](auto& run) { return run.get(); });
   const size_t total = std::reduce(late.begin(), late.end());
-  EXPECT_LE(total, mesh.most_late * 3 / 2) << testing::PrintToString(late);
-  expect_known_fault(total > mesh.most_late, fmt::format("{} bursts are late by the replay", total), Shows::by_chance);
+  EXPECT_LE(total, 24U) << testing::PrintToString(late);
+  expect_known_fault(std::ranges::max(late) > mesh.most_late, fmt::format("{} bursts are late by the replay", total),
+                     Shows::by_chance);
 }
 
 TEST(SpineFailures, JobsKeepTakingTurnsThroughEachOutage) {

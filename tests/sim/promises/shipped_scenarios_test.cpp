@@ -60,10 +60,9 @@ TEST(Overload, LateStartersWaitTheirTurn) {
     EXPECT_EQ(played.verdicts.promises[2].outcome, Verdict::Outcome::kept) << played.summary();
     late += played.figures.bounds.over_replay_bound;
   }
-  EXPECT_LE(worst, 2);
+  EXPECT_LE(worst, 1.99);
   EXPECT_LE(late, 12U);
-  expect_known_fault(worst > 1.99 || late > 0, fmt::format("the slowdown is {:.3f}, with {} late", worst, late),
-                     Shows::by_chance);
+  expect_known_fault(late > 0, fmt::format("{} bursts are late by the replay", late), Shows::by_chance);
 }
 
 TEST(LongPath, AJobOnThreeBusyLinksFallsInFromAnyStartWithinTheBound) {
