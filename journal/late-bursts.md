@@ -1,0 +1,43 @@
+# Late bursts: what was mended, and what to do next
+
+Five fixes changed the law: [frozen estimates](bugs/estimates-froze-behind-a-queue.md), [small sums](bugs/small-sum-before-a-large-one.md), [the floor of long bursts](bugs/long-bursts-floor-outbid-others.md),
+[light loss](bugs/light-loss-was-taken-for-overflows.md) and [short queues](bugs/short-queues-were-taken-for-tcp.md). Those pages give what each gains by itself.
+
+## All five together
+
+A cell gives the simulated bursts over the bound and the slowdown, on the unseen seeds 2001 to 2020. The first seven families are those of [hard_families.py](alternatives/hard_families.py), and the later ones the scorecard's.
+
+| Family | Release 0.4 | Now |
+| --- | --- | --- |
+| longmix | 147, 1.98 | 18, 1.97 |
+| longvs, where `fair` has none and 1.60 | 144, 1.63 | 17, **1.71** |
+| longlate, where `fair` has none and 1.52 | 12, 1.56 | 7, **1.63** |
+| overload | 153, 3.45 | 124, 3.46 |
+| relaunch | 1, 1.46, with 16% lost | 0, 1.41, with 14% lost |
+| chain | 334, 3.19 | **358,** 3.24 |
+| tcp | 25, 1.51 | **29,** 1.50 |
+| `lossy-cable` | 15, 1.19 | 2, 1.15 |
+| `long-trip` | 12, 1.27 | **16,** 1.28 |
+| `route-change` | 9, 1.32 | 8, 1.32 |
+| `policer` | 3, 1.14 | 3, 1.14 |
+| `busy-hosts` | 0, 1.09 | 0, 1.10 |
+| `crowd` | 0, 1.21 | 0, 1.22 |
+| `long-bursts` | 0, 1.05 | 0, 1.05 |
+
+The rises in late bursts are smaller than one seed's share of them. Chains that are loaded to at most 100% went from 13 of 15,497 to 2.
+**Long bursts beside a job that never pauses were slower than under `fair`, and are now more so.** The link is always full there, so their wait buys no turn.
+
+## How to judge a change
+
+- Read each trial constant from the environment, in a scratch copy. One build then plays every variant, and a family of 20 seeds takes a few seconds.
+- Neither the tests nor the families suffice. Only `busy-hosts` caught one bad change, and only the tests beside TCP caught another.
+- Any change of the wire draws every simulated test anew. A test that then fails has usually found a fault that shows on a few seeds in a hundred. Play hundreds, and trace the worst.
+- A rule that needs evidence leaves most runs exactly as they were, so its cost is easy to see.
+
+## Next steps
+
+1. **Rates that are too low.** A flow that has never had the link takes its bursts for long ones, and goes on losing. Nothing was tried.
+2. **Relaunches and overloads** still flood the link. [The attempts](bugs/short-queues-were-taken-for-tcp.md#tried-and-failed) name a lead.
+3. **A job that gains nothing from waiting should stop.** That would mend longvs, longlate and the overlapping styles of training.
+4. **[Wide rings](bugs/wide-rings-rest-on-their-floors.md).** The few flows that crawl through their last tenth on hashed spines were not traced.
+5. **Not begun:** [two-way-queues.patch](alternatives/two-way-queues.patch), `sharing/large-incast-misses-the-bound`, policers, longer routes, queues that TCP shares, promise 4 on real sockets, and the whole cluster under this law and under `fair`.
