@@ -23,6 +23,8 @@ struct Finding {
   Kind kind;
   std::vector<size_t> ranks;  ///< They index Job::ranks.
   std::string text;           ///< Whole sentences.
+  /// In place of `ranks`, what the job's files say of a rank that has none among them.
+  const PeerActivity* absent = nullptr;
 };
 
 std::string_view to_string(Finding::Kind kind);

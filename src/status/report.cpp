@@ -129,8 +129,13 @@ std::string to_json(const Report& report) {
   for (size_t index = 0; index < report.jobs.size(); ++index) {
     const Job& job = report.jobs[index];
     const Traffic& traffic = report.sharing.traffic[index];
-    const auto list = [&job](const std::vector<size_t>& ranks) {
+    const Stall& stall = report.stalls[index];
+    const auto list = [&job](const std::vector<size_t>& ranks, const PeerActivity* absent) {
       Json described = Json::array();
+      if (absent != nullptr) {
+        described.push_back(
+            {{"rank", absent->rank}, {"host", Json()}, {"pid", Json()}, {"address", printable(absent->address)}});
+      }
       for (const size_t each : ranks) {
         const Rank& rank = job.ranks[each];
         described.push_back({{"rank", rank.number < 0 ? Json() : Json(rank.number)},
@@ -142,12 +147,13 @@ std::string to_json(const Report& report) {
     };
     Json findings = Json::array();
     for (const Finding& finding : report.findings[index])
-      findings.push_back({{"kind", to_string(finding.kind)}, {"ranks", list(finding.ranks)}, {"text", finding.text}});
+      findings.push_back(
+          {{"kind", to_string(finding.kind)}, {"ranks", list(finding.ranks, finding.absent)}, {"text", finding.text}});
     all["jobs"].push_back({{"name", job.name},
                            {"user", job.user()},
                            {"state", state_of(report, index)},
                            {"processes", job.ranks.size()},
-                           {"waiting_for", list(report.stalls[index].awaited)},
+                           {"waiting_for", list(stall.awaited, stall.hang ? stall.hang->absent : nullptr)},
                            {"findings", findings},
                            {"period_seconds", traffic.period},
                            {"burst_bytes", std::round(traffic.burst_bytes)},

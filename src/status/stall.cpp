@@ -159,6 +159,47 @@ Ranks unheard_ranks(const Job& job, double since) {
       job, [&](const Rank& rank, size_t index) { return most > 0 && silent[index] == most && rank.is_running(); });
 }
 
+/// Whether a call has waited long that needs the absent rank, and no other absent one.
+bool waits_only_for(const Job& job, int absent) {
+  std::map<uint64_t, int> members;  // By group.
+  for (const Rank& rank : job.ranks) {
+    for (const GroupActivity& group : rank.groups) ++members[group.id];
+  }
+  return std::ranges::any_of(job.ranks, [&](const Rank& rank) {
+    const GroupActivity* main = telemetry::main_group(*rank.snapshot);
+    const auto lacks_one = [&](const GroupActivity& group) { return members[group.id] + 1 == group.size; };
+    return rank.is_running() && main != nullptr && lacks_one(*main) &&
+           std::ranges::any_of(rank.groups, [&](const GroupActivity& group) {
+             return (to_seconds(group.collective_wait) >= kHungAfter && lacks_one(group)) ||
+                    (to_seconds(group.message_wait) >= kHungAfter && group.message_peer == absent);
+           });
+  });
+}
+
+/// Call it once no rank with a file is to blame. The absent one may write to another folder, or as another user.
+std::optional<Finding> blame_absent_rank(const Job& job, const std::string& opening) {
+  std::set<int> present;
+  for (const Rank& rank : job.ranks) present.insert(rank.number);
+  const PeerActivity* absent = nullptr;
+  for (const Rank& rank : job.ranks) {
+    for (const EndpointActivity& endpoint : rank.snapshot->endpoints) {
+      for (const PeerActivity& peer : endpoint.peers) {
+        if (!rank.is_running() || endpoint.is_closed || peer.rank < 0 || present.contains(peer.rank)) continue;
+        if (absent != nullptr && absent->rank != peer.rank) return std::nullopt;
+        if (absent == nullptr || peer.is_silent) absent = &peer;
+      }
+    }
+  }
+  if (absent == nullptr || !waits_only_for(job, absent->rank)) return std::nullopt;
+  return Finding{absent->is_silent ? Kind::silent : Kind::stuck,
+                 {},
+                 fmt::format("{}, waiting for rank {} at {}. That process {}. Its status file is missing, or is "
+                             "another user's.",
+                             opening, absent->rank, printable(absent->address),
+                             absent->is_silent ? "does not answer" : "has not done its part of the call"),
+                 absent};
+}
+
 std::optional<Finding> explain(const Job& job, const Standstill& still, const Ranks& awaited) {
   const std::string opening = fmt::format("The job has been hung for {}", time_text(-still.since));
   if (const Ranks unheard = unheard_ranks(job, still.since); !unheard.empty()) {
@@ -182,6 +223,7 @@ std::optional<Finding> explain(const Job& job, const Standstill& still, const Ra
         Kind::deadlock, still.behind,
         fmt::format("{}, since {} wait for each other in different calls.", opening, name_ranks(job, still.behind))};
   }
+  if (std::optional<Finding> found = blame_absent_rank(job, opening)) return found;
   return Finding{Kind::stalled,
                  {},
                  fmt::format("{}. No rank with a status file here is to blame, and those waiting are {}.", opening,

@@ -38,6 +38,40 @@ TEST(ForeignFiles, NeitherJoinNorReplaceAnotherUsersRanks) {
   }
 }
 
+/// All files show a long wait in a collective. Those of the absent ranks are another user's.
+std::vector<Snapshot> hung_without(const std::vector<int>& absent) {
+  std::vector<Snapshot> files = ModelledJob{.stopped_for = 20s}.files();
+  for (Snapshot& file : files) {
+    ++file.endpoints[0].groups[0].called;
+    file.endpoints[0].groups[0].collective_wait = 20s;
+    if (std::ranges::count(absent, file.process.rank) > 0) file.user = kOtherUser;
+  }
+  return files;
+}
+
+Finding hang_of_the_first_user(const std::vector<Snapshot>& files) {
+  const std::vector<Job> jobs = find_jobs(files, kNow);
+  return find_stall(*std::ranges::find(jobs, 0u, &Job::user)).hang.value();
+}
+
+TEST(ForeignFiles, AreNotNeededToNameTheOnlyAbsentRank) {
+  for (const bool is_silent : {false, true}) {
+    std::vector<Snapshot> files = hung_without({1});  // Its file, which says that it has called, is not believed.
+    files[0].endpoints[0].peers[0].is_silent = is_silent;
+    const Finding hang = hang_of_the_first_user(files);
+    EXPECT_EQ(hang.kind, is_silent ? Finding::Kind::silent : Finding::Kind::stuck);
+    EXPECT_THAT(hang.text, testing::HasSubstr("waiting for rank 1 at 10.0.0.1:1"));
+    files.erase(files.begin() + 1);
+    EXPECT_EQ(hang_of_the_first_user(files).text, hang.text);
+    EXPECT_THAT(to_json(analyze(files, kNow)), testing::HasSubstr(R"("rank": 1)"));
+  }
+}
+
+TEST(ForeignFiles, LeaveTheBlameOpenBetweenTwoAbsentRanks) {
+  EXPECT_EQ(hang_of_the_first_user(hung_without({0, 1})).kind, Finding::Kind::stalled);
+  EXPECT_EQ(hang_of_the_first_user(hung_without({1, 3})).kind, Finding::Kind::stalled);
+}
+
 TEST(ForeignFiles, BelongToTheirOwnerAndAreNoLinks) {
   const TemporaryFolder folder;
   std::ofstream(folder / "taketurns-a.json") << telemetry::to_json(ModelledJob().files()[0]);
