@@ -28,14 +28,22 @@ def script():
         receiver.kill()
         receiver = start_recv(0)
     sender = start_send(1, files)
-    if receiver.wait() != 0:
-        return False, f"the first recv failed: {receiver.err}"
+    if not CONTROL:
+        # Neither end has its peer, so each must fail. The batch then goes on from the first file.
+        for end in (receiver, sender):
+            if end.wait() != 1 or "another transfer" not in end.err or end.acked:
+                return True, f"an end without its peer exited {end.wait()}, at {end.acked} bytes: {end.err}"
+        receiver = start_recv(0)
+        if (sender := start_send(0, files)).wait() != 0:
+            return True, f"the first send failed when both ends were run again: {sender.err}"
+        sender = start_send(1, files)
+    codes = [receiver.wait()]
     receiver = start_recv(1)
-    if sender.wait() != 0:
-        return False, f"the second send failed: {sender.err}"
+    codes.append(sender.wait())
     sender = start_send(2, files)
-    is_wrong = receiver.wait() == 0 and Path("copy-1").read_bytes() != files[1]
-    return is_wrong, f"the second send exited 0 and its recv {receiver.wait()}; it holds the third file: {is_wrong}"
+    codes += [receiver.wait(), start_recv(2).wait(), sender.wait()]
+    are_right = [Path(f"copy-{index}").read_bytes() == file for index, file in enumerate(files)]
+    return any(codes) or not all(are_right), f"the ends exited {codes}; the outputs are right: {are_right}"
 
 
 play(script)

@@ -25,7 +25,10 @@ def script():
     sender = send("--name=second", file="second")
     first = receiver.wait()
     codes = first, recv("--name=second", out="second.copy").wait(), sender.wait()
-    return any(codes), f"the first recv, the second recv and the second send exited {codes}: {receiver.err}"
+    if any(codes):
+        return True, f"the first recv, the second recv and the second send exited {codes}: {receiver.err}"
+    are_right = [Path(name).read_bytes() == Path(f"{name}.copy").read_bytes() for name in ("first", "second")]
+    return not all(are_right), f"all ends exited 0; the outputs are right: {are_right}"
 
 
 play(script)

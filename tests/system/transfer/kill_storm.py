@@ -65,7 +65,7 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
         return transfer.send("--burst", f"{burst}B", "--every", f"{draw.choice([0, 1, 5, 20])}ms")
 
     ends = {end: start(end) for end in ENDS}
-    restarted = set()
+    killed_late = set()  # Once the whole file had been synced.
     killed = {}  # One may have exited just before the signal, and its outcome can be read only once.
     for _ in range(max_signals):
         time.sleep(draw.expovariate(1 / 0.04))
@@ -84,7 +84,8 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
             counts["SIGSTOP"] += 1
         elif killed.setdefault(ends[end], kill(ends[end]))[0] == -signal.SIGKILL:
             counts["SIGKILL"] += 1
-            restarted.add(end)
+            if transfer.highest("synced") >= size:
+                killed_late.add(end)
             if disks:
                 disks[end].cut_power()
                 counts["power cuts"] += 1
@@ -98,7 +99,7 @@ def storm_one_file(transfer, disks, draw, max_signals, counts):
     for end, peer in (ENDS, ENDS[::-1]):
         # An end that was killed as it finished has lost its peer, whose word it needs. So both are run again.
         code, errors = results[end]
-        if code == 1 and end in restarted and results[peer][0] == 0 and re.search(LEFT_ALONE, errors):
+        if code == 1 and end in killed_late and results[peer][0] == 0 and re.search(LEFT_ALONE, errors):
             counts["finished ends left alone"] += 1
             ends = {each: start(each) for each in ENDS}
             results = {each: outcome(process) for each, process in ends.items()}
@@ -140,7 +141,10 @@ def main():
         lanes = [
             pool.submit(storm_lane, f"{options.seed}.{i}", share, options.power_cuts) for i in range(options.lanes)
         ]
-        print("no violation:", dict(sum((lane.result() for lane in lanes), collections.Counter())))
+        counts = sum((lane.result() for lane in lanes), collections.Counter())
+    # The ends leave together, so few kills can fall between their exits. The constant allows for chance in a short run.
+    assert counts["finished ends left alone"] <= 4 + counts["files"] / 4, f"too many ends were left alone: {counts}"
+    print("no violation:", dict(counts))
 
 
 if __name__ == "__main__":
