@@ -171,9 +171,10 @@ void File::read_past_cache(uint64_t size, const std::function<void(ByteSpan)>& t
   if (size == 0) return;
   const File own = reopened();
   {
-    // A file system that refuses direct reads can only be asked to drop its cache.
+    // Some file systems refuse direct reads, and others serve them from the cache.
     const DiskCall call("examine", name_);
-    if (::fcntl(own.descriptor(), F_SETFL, O_DIRECT) != 0) ::posix_fadvise(own.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+    ::fcntl(own.descriptor(), F_SETFL, O_DIRECT);
+    ::posix_fadvise(own.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   }
   struct alignas(kAlignment) Buffer {
     std::byte bytes[kStep];
@@ -208,6 +209,13 @@ void File::write(uint64_t offset, ByteSpan bytes) {
     done += count;
   }
   ::sync_file_range(descriptor_.get(), offset, bytes.size(), SYNC_FILE_RANGE_WRITE);
+}
+
+void File::rewrite(uint64_t offset, ByteSpan bytes) {
+  const timespec times[] = {{.tv_nsec = UTIME_OMIT}, status().st_mtim};
+  write(offset, bytes);
+  const DiskCall call("write", name_);
+  ::futimens(descriptor_.get(), times);
 }
 
 void File::truncate(uint64_t size) {

@@ -59,12 +59,14 @@ class File {
   void read(uint64_t offset, std::span<std::byte> bytes) const;
   /// The same, but returns false if the disk has lost some of the bytes. ext4 says so of those of a failed write.
   bool read_unless_lost(uint64_t offset, std::span<std::byte> bytes) const;
-  /// Hands over the first `size` bytes in order, as the disk itself holds them.
+  /// Hands over the first `size` bytes in order, as the disk itself holds them, except for pinned_ranges().
   void read_past_cache(uint64_t size, const std::function<void(ByteSpan)>& take) const;
   bool has_byte_at(uint64_t offset) const;
 
   /// Also starts the write-back, so that a later sync() has less to wait for.
   void write(uint64_t offset, ByteSpan bytes);
+  /// Writes bytes that the file holds already. It then sets the file's time back, if this user may.
+  void rewrite(uint64_t offset, ByteSpan bytes);
   void truncate(uint64_t size);
   void sync();
 

@@ -22,6 +22,7 @@ bool is_intact(const Receipt& receipt) try {
 void FinishedTransfers::consider(const Statement& asker) {
   Answer& answer = answers_[asker.transfer];
   if (answer.run == asker.run) return;
+  if (answer.run != 0) repeated_.insert(asker.transfer);
   answer = {asker.run};
   if (!reader_) reader_.emplace(loop_, handlers_);
   const auto receipt = std::make_shared<std::optional<Receipt>>();
@@ -32,6 +33,10 @@ void FinishedTransfers::consider(const Statement& asker) {
 Answer FinishedTransfers::answer_for(const Statement& asker) const {
   const auto found = answers_.find(asker.transfer);
   return found != answers_.end() && found->second.run == asker.run ? found->second : Answer{};
+}
+
+bool FinishedTransfers::helps(const Statement& asker) const {
+  return answer_for(asker).is_progress() && !(has_asker_failed_ && repeated_.contains(asker.transfer));
 }
 
 // Only the loop that is ahead answers. If the other did too, the first could run to its end and leave that one alone.

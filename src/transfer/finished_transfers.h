@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "transfer/file_thread.h"
 #include "transfer/receipts.h"
@@ -19,6 +20,10 @@ class FinishedTransfers {
   void consider(const Statement& asker);
   /// What is known so far.
   Answer answer_for(const Statement& asker) const;
+  /// Whether that answer takes the peer's loop further. Once the loop has failed, answers that it has had before do
+  /// not.
+  bool helps(const Statement& asker) const;
+  void note_failed_asker() { has_asker_failed_ = true; }
 
  private:
   std::optional<Receipt> receipt_for(const Statement& asker) const;
@@ -30,7 +35,9 @@ class FinishedTransfers {
   EventLoop& loop_;
   const FileThread::Handlers handlers_;
   std::map<uint64_t, Answer> answers_;  // By transfer, for the last process that asked.
-  std::optional<FileThread> reader_;    // Most ends are never asked.
+  std::set<uint64_t> repeated_;         // The transfers for which more than one process has asked.
+  bool has_asker_failed_ = false;
+  std::optional<FileThread> reader_;  // Most ends are never asked.
 };
 
 }  // namespace taketurns::transfer

@@ -8,6 +8,7 @@
 
 #include "transfer/name.h"
 #include "transfer/pieces.h"
+#include "transfer/pinned_ranges.h"
 
 namespace taketurns::transfer {
 namespace {
@@ -27,13 +28,38 @@ OutputFile::OutputFile(const TransferOptions& options)
 }
 
 void OutputFile::resume_at(const Cursor& place, DigestKind kind) {
-  const auto read_digest = [&] { return digest_on_disk(file_, kind, place.bytes); };
-  if (place.ended) {
-    disown();
-    return finish(place, read_digest);
-  }
-  require_digest(place, read_digest());
+  if (place.ended) disown();
+  require_on_disk(place, kind);
   resumed_ = place.bytes > 0;
+}
+
+void OutputFile::confirm(const Contents& contents) try {
+  require_on_disk(contents.end(), DigestKind::fingerprint);
+} catch (const Error& error) {
+  if (error.code() != ErrorCode::diverged || !claim_.start()) throw;
+  throw Error(ErrorCode::diverged, fmt::format("{} is unfinished, and its sender has gone on to another transfer. To "
+                                               "resume, run both ends again",
+                                               file_.name()));
+}
+
+// What cannot be read from the disk is written to it again.
+void OutputFile::require_on_disk(const Cursor& place, DigestKind kind) {
+  const std::vector<FileRange> pinned = pinned_ranges(file_, place.bytes);
+  const auto read_digest = [&] { return digest_on_disk(file_, kind, place.bytes); };
+  place.ended ? finish(place, read_digest) : require_digest(place, read_digest());
+  for (const FileRange& range : pinned) {
+    held_.resize(range.size);
+    file_.read(range.offset, held_);
+    file_.rewrite(range.offset, held_);
+  }
+  if (pinned.empty()) return;
+  file_.sync();
+  require_digest(place, read_digest());  // A page may have left the cache before it was copied.
+}
+
+void OutputFile::release() {
+  disown();
+  claim_.end_other_claims();
 }
 
 // Equal bytes are written too, since after a failed write the cache may hold them although the disk does not. So each
@@ -50,7 +76,7 @@ void OutputFile::store(const Message& message, DigestKind kind) {
   } else {
     claim_.end_other_claims();
   }
-  file_.write(begin, bytes);
+  claim_.start() ? file_.write(begin, bytes) : file_.rewrite(begin, bytes);  // Any change takes a claim.
   size_ = std::max(size(), end);
 }
 
@@ -150,8 +176,6 @@ void OutputFile::finish(const Cursor& end, const std::function<uint64_t()>& read
   // The file's times cannot tell another program's earlier writes from ours, so all of it is read again.
   if (!file_.read_at_rest([&] { require_digest(end, read_digest()); })) refuse("another program keeps writing it");
   require_in_place();
-  disown();
-  claim_.end_other_claims();
 }
 
 void OutputFile::require_digest(const Cursor& place, uint64_t digest) {

@@ -25,6 +25,10 @@ class OutputFile {
   void note_acknowledged(uint64_t bytes) { claim_.note_acknowledged(bytes); }
   /// Throws Error(diverged) unless the file holds what lies before `place`. Storing continues from there.
   void resume_at(const Cursor& place, DigestKind kind);
+  /// Throws Error(diverged) unless the file is that of a sender which has gone on. It can still be resumed then.
+  void confirm(const Contents& contents);
+  /// Ends all claims. Call it once the whole file is checked and synced, since until then a fault can leave garbage.
+  void release();
   /// Of the file's first bytes.
   uint64_t fingerprint(uint64_t bytes) const { return digest_range(file_, DigestKind::fingerprint, 0, 0, bytes); }
   /// Takes the stream's next message, or its end. Throws Error(diverged) or Error(storage).
@@ -40,6 +44,7 @@ class OutputFile {
   void claim_for(OutputClaim::Write write);
   void discard_from(uint64_t offset, std::string_view difference);
   void keep_copy(const std::string& prefix, uint64_t offset, ByteSpan bytes) const;
+  void require_on_disk(const Cursor& place, DigestKind kind);
   void finish(const Cursor& end, const std::function<uint64_t()>& read_digest);
   void require_digest(const Cursor& place, uint64_t digest);
   [[noreturn]] void refuse(std::string_view difference);

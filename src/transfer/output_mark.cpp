@@ -11,6 +11,18 @@ namespace {
 
 constexpr char kAttribute[] = "user.taketurns.unfinished";
 
+// This takes the permission to write, whatever the descriptor allows. So the owner of a file that has been made
+// read-only since it was opened has that permission back for a moment.
+bool remove_attribute(int descriptor) {
+  if (::fremovexattr(descriptor, kAttribute) == 0) return true;
+  struct stat status {};
+  if (errno != EACCES || ::fstat(descriptor, &status) != 0 || ::fchmod(descriptor, status.st_mode | S_IWUSR) != 0) {
+    return false;
+  }
+  const bool is_removed = ::fremovexattr(descriptor, kAttribute) == 0;
+  return ::fchmod(descriptor, status.st_mode) == 0 && is_removed;
+}
+
 }  // namespace
 
 OutputMark::OutputMark(const File& output) : file_(output.reopened()) {
@@ -30,7 +42,7 @@ uint64_t OutputMark::renew() {
 void OutputMark::remove() {
   if (token_ == 0) return;
   const DiskCall call("unmark", file_.name());
-  if (::fremovexattr(file_.descriptor(), kAttribute) != 0 && errno != ENODATA) {
+  if (!remove_attribute(file_.descriptor()) && errno != ENODATA) {
     throw errno_error(fmt::format("cannot remove the attribute {} of {}", kAttribute, file_.name()),
                       ErrorCode::storage);
   }

@@ -48,17 +48,24 @@ class FileReceiver final : private TransferEnd::Owner {
 
   void on_peers_file(const Contents& contents) override {
     if (std::exchange(phase_, Phase::verifying) == Phase::verifying) return;
-    writer_.run([this, contents] { resume_at(contents.end(), DigestKind::fingerprint); },
-                [this] { syncer_.run([this] { output_.sync(); }, [this] { end_.conclude(); }); });
+    const auto conclude = [this, contents] {
+      writer_.run([this, contents] { note_whole(contents.end(), DigestKind::fingerprint); },
+                  [this] { end_.conclude(); });
+    };
+    writer_.run([this, contents] { output_.confirm(contents); },
+                [this, conclude] { syncer_.run([this] { output_.sync(); }, conclude); });
   }
 
   /// These two run on the file thread.
   void resume_at(const Cursor& place, DigestKind kind) {
     output_.resume_at(place, kind);
-    note_if_whole(place, kind);
+    if (place.ended) note_whole(place, kind);
   }
-  void note_if_whole(const Cursor& place, DigestKind kind) {
-    if (place.ended && kind == DigestKind::fingerprint) end_.save_receipt({place.bytes, place.digest});
+  /// The output has been checked and synced.
+  void note_whole(const Cursor& end, DigestKind kind) {
+    output_.release();
+    if (kind == DigestKind::fingerprint) end_.save_receipt({end.bytes, end.digest});
+    output_.require_in_place();
   }
 
   void open_stream(const std::optional<Cursor>& resume_from) {
@@ -129,16 +136,12 @@ class FileReceiver final : private TransferEnd::Owner {
       piece = posted_.front();
       posted_.pop_front();
     }
-    writer_.run(
-        [this, message, kind = digest_kind()] {
-          output_.store(message, kind);
-          note_if_whole(message.end, kind);
-        },
-        [this, piece, end = message.end] {
-          if (piece != nullptr) post(*piece);
-          stored_ = end;
-          sync();
-        });
+    writer_.run([this, message, kind = digest_kind()] { output_.store(message, kind); },
+                [this, piece, end = message.end] {
+                  if (piece != nullptr) post(*piece);
+                  stored_ = end;
+                  sync();
+                });
   }
 
   /// One sync covers all that was stored before it began, and writing goes on beside it.
@@ -148,16 +151,20 @@ class FileReceiver final : private TransferEnd::Owner {
       return;
     }
     sync_ = Sync::running;
-    syncer_.run(
-        [this, is_last = stored_.ended] {
-          output_.sync();
-          if (is_last) output_.require_in_place();
-        },
-        [this, place = stored_] {
-          const bool is_behind = std::exchange(sync_, Sync::idle) == Sync::running_behind;
-          if (live()) stream_->commit(place);
-          if (is_behind) sync();
-        });
+    syncer_.run([this] { output_.sync(); },
+                [this, place = stored_] {
+                  const bool is_behind = std::exchange(sync_, Sync::idle) == Sync::running_behind;
+                  place.ended ? commit_end(place) : commit(place);
+                  if (is_behind) sync();
+                });
+  }
+
+  void commit(const Cursor& place) {
+    if (live()) stream_->commit(place);
+  }
+
+  void commit_end(const Cursor& end) {
+    writer_.run([this, end, kind = digest_kind()] { note_whole(end, kind); }, [this, end] { commit(end); });
   }
 
   DigestKind digest_kind() const { return digest_kind_of(*stream_); }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "transfer/file_digest.h"
 
 namespace taketurns::transfer {
@@ -67,8 +69,15 @@ void SourceFile::require_unchanged() const {
   require_same_stamp();
 }
 
+// A receiver that confirms this file moves its time during each write: see File::rewrite().
 void SourceFile::require_same_stamp() const {
-  if (file_.stamp() != opened_as_ || !file_.is_still_at_its_path()) fail_as_changed();
+  using namespace std::chrono_literals;
+  const auto deadline = std::chrono::steady_clock::now() + 1s;
+  for (File::Stamp stamp = file_.stamp(); stamp != opened_as_; stamp = file_.stamp()) {
+    if (stamp.size != size() || std::chrono::steady_clock::now() > deadline) fail_as_changed();
+    std::this_thread::sleep_for(1ms);
+  }
+  if (!file_.is_still_at_its_path()) fail_as_changed();
 }
 
 void SourceFile::fail_as_changed(std::string_view how) const {

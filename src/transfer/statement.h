@@ -16,6 +16,7 @@ struct Answer {
     checking,  ///< Its folder has finished that transfer, and it is reading the file again.
     intact,    ///< The file has the size that the other end stated, and `digest`.
     changed,   ///< The file is missing or unreadable, or is not as it was.
+    failed,    ///< Its own transfer has failed, and it answers for no other.
     leaving,   ///< It has finished its own transfer, and answers for no other.
   };
 

@@ -81,8 +81,8 @@ void TransferEnd::warn_if_it_lasts() {
 void TransferEnd::conclude(const std::optional<Error>& error) {
   if (std::exchange(concluded_, true)) return;
   if (error) {
-    introduction_.reset();
     error_ = explained(*error);
+    announce_failure(transport().now() + kLinger);
   } else if (owner_.stream().state() != StreamState::finished) {
     return loop_.stop();  // If this end stayed, a peer could attach to it in vain.
   } else if (role_ == Role::sender) {
@@ -91,10 +91,17 @@ void TransferEnd::conclude(const std::optional<Error>& error) {
   stop_once_told(transport().now());
 }
 
+// An end that has answered for this one would otherwise wait for as long as this one's loop is retried.
+void TransferEnd::announce_failure(Time until) {
+  if (transport().now() >= until || owner_.stream().peer_details().peer_heard) return introduction_.reset();
+  if (role_ == Role::sender) introduction_->offer(to_);
+  transport().call_at(transport().now() + kIntroductionInterval, [this, until] { announce_failure(until); });
+}
+
 Error TransferEnd::explained(const Error& error) const {
   if (error.code() != ErrorCode::peer_silent) return error;
   const std::string_view remedy = has_earlier_end_ ? ". To confirm the file, run both ends again" : "";
-  if (!other_ || finished_.answer_for(*other_).is_progress()) {
+  if (!other_ || finished_.helps(*other_)) {
     const bool doubts_key = !other_ && !owner_.stream().peer_details().peer_heard && !options_.key_advice.empty();
     const std::string advice = doubts_key ? ". The keys may differ. " + options_.key_advice : "";
     return {error.code(), fmt::format("{}{}{}", error.what(), remedy, advice)};
@@ -109,7 +116,7 @@ Error TransferEnd::explained(const Error& error) const {
 }
 
 Statement TransferEnd::own_statement() const {
-  if (concluded_) return {id_, run_, 0, {.kind = Answer::Kind::leaving}, options_.name};
+  if (concluded_) return {id_, run_, 0, {.kind = error_ ? Answer::Kind::failed : Answer::Kind::leaving}, options_.name};
   return {id_, run_, owner_.file_size(), other_ ? finished_.answer_for(*other_) : Answer{}, options_.name};
 }
 
@@ -119,13 +126,14 @@ void TransferEnd::hear(const Statement& other) {
   if (concluded_ && is_leaving && other.transfer == id_) loop_.stop();
   if (concluded_ || is_leaving) return;
   if (other.transfer == id_) return other_.reset();
+  if (other.answer.kind == Answer::Kind::failed) return finished_.note_failed_asker();
   other_ = other;
   finished_.consider(other);
   Stream& stream = owner_.stream();
   if (stream.state() != StreamState::opening && stream.state() != StreamState::stalled) return;
   const Answer answer = other.answer.run == run_ ? other.answer : Answer{};
   const Answer own_answer = finished_.answer_for(other);
-  if (answer.is_progress() || own_answer.is_progress()) stream.restart_timeout();
+  if (answer.is_progress() || finished_.helps(other)) stream.restart_timeout();
   if (answer.kind == Answer::Kind::intact) owner_.on_peers_file({owner_.file_size(), answer.digest});
   if (answer.kind == Answer::Kind::unknown && own_answer.kind == Answer::Kind::unknown) owner_.on_peer_gone();
 }

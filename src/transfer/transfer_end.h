@@ -71,6 +71,7 @@ class TransferEnd {
   Statement own_statement() const;
   void hear(const Statement& other);
   void look_for_peer();
+  void announce_failure(Time until);
   Error explained(const Error& error) const;
   void stop_once_told(Time since);
   void tick(const DiskWatchdog& watchdog);
@@ -86,7 +87,7 @@ class TransferEnd {
   const Error out_of_memory_{ErrorCode::system, "out of memory"};
   std::atomic<bool> lacks_memory_ = false;
   FinishedTransfers finished_;
-  std::optional<Introduction> introduction_;  // Unless this end has failed.
+  std::optional<Introduction> introduction_;  // Until this end has failed and said so.
   std::optional<Statement> other_;            // Of the last other transfer that was heard since this one's own peer.
   bool has_earlier_end_ = false;
   std::optional<std::tuple<uint64_t, StreamState, std::string>> reported_;

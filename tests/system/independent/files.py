@@ -212,8 +212,10 @@ def check(rig: Rig, routed: bool = False) -> None:
             transfer = Transfer(rig, source, relay, direct=rig.counts["transfers"] % 3 == 2)
             transfer.play()
             if not rig.faults and rig.counts["transfers"] == 1:
+                written = transfer.out.stat().st_mtime_ns
                 for end in transfer.ends:
                     replace_folder(transfer.state[end], None)
                     transfer.ends[end] = transfer.start(end)
                 rig.expect(wait_for(transfer.revive, 40), "no end after both states were lost")
                 rig.expect(filecmp.cmp(source, transfer.out, shallow=False), "writing the output again changed it")
+                rig.expect(transfer.out.stat().st_mtime_ns == written, "writing the output again moved its time")

@@ -18,6 +18,7 @@ foreach(script IN ITEMS
         pause-during-the-peers-restart-fences-a-lone-sender pause-fences-a-first-receiver
         sender-leaves-before-a-killed-receiver-returns
         late-replacement-gets-the-wrong-file-of-a-batch
+        output-made-read-only-fails-at-its-end batch-from-one-path-shifts-after-a-late-kill
         source-replaced-by-rename-passes state-and-key-are-open-to-other-users unread-output-stops-the-transfer)
   taketurns_reproducer(transfer transfer/${script}.py)
 endforeach()
@@ -36,6 +37,8 @@ taketurns_reproducer(transfer transfer/small-state-disk-cannot-resume-after-garb
 foreach(script IN ITEMS
         cached-copy-passes-for-a-finished-output mapped-output-keeps-a-hole-after-a-disk-error
         recv-cannot-resume-after-a-disk-error-on-plain-ext4 resume-after-a-disk-error-leaves-a-hole
+        cached-copy-passes-where-direct-reads-fall-back mapped-copy-passes-where-direct-reads-fall-back
+        disk-error-at-the-end-cannot-resume
         writer-on-another-host-tears-the-source)
   taketurns_reproducer(transfer transfer/${script}.py SKIP_RETURN_CODE 2)
 endforeach()

@@ -5,7 +5,7 @@ import random
 import shutil
 import time
 
-from harness import kill
+from harness import kill, outcome
 from transfer_test import TransferTest, flip_byte
 
 
@@ -94,6 +94,30 @@ class Loops(TransferTest):
                 self.succeeds(getattr(self.at("a"), behind)())
             self.succeeds(getattr(self.at(waiting), behind)())
             self.succeeds(peer)
+
+    def test_a_loop_that_keeps_failing_lets_the_waiting_end_time_out(self):
+        self.deliver("a", "b")
+        for waiting, behind, file in (("recv", "send", self.transfer.source), ("send", "recv", self.transfer.out)):
+            flip_byte(file, 5)
+            peer = getattr(self.at(waiting), waiting)("--timeout", "6s")
+            deadline = time.monotonic() + 60
+            while peer.poll() is None:
+                self.assertLess(time.monotonic(), deadline, f"{waiting} still waits")
+                outcome(getattr(self.at("a"), behind)("--timeout", "2s"))
+                self.assertEqual(outcome(getattr(self.at("b"), behind)("--timeout", "2s"))[0], 1)
+            self.fails(peer, "diverged|peer_silent")
+            flip_byte(file, 5)
+
+    def test_an_answer_leaves_an_unfinished_output_able_to_resume(self):
+        self.deliver("a")
+        self.transfer.out.unlink()
+        self.forget_log()
+        self.interrupt_at(70_000)
+        os.truncate(self.transfer.out, 100_000)  # A power cut has kept the size, and lost the bytes.
+        sender = self.at("last").send()
+        self.fails(self.at("a").recv(), "diverged: .*is unfinished.*run both ends again")
+        kill(sender)
+        self.completes()
 
     def test_damaged_receipts_cost_only_the_answer(self):
         self.deliver("a")

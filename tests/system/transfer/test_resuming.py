@@ -18,6 +18,13 @@ class Resuming(TransferTest):
         shutil.rmtree(self.transfer.recv_state)
         self.completes_by_writing_from(0)
 
+    def test_equal_bytes_leave_the_outputs_time_alone(self):
+        self.completes()
+        modified = self.transfer.out.stat().st_mtime_ns
+        shutil.rmtree(self.transfer.recv_state)
+        self.completes_by_writing_from(0)
+        self.assertEqual(self.transfer.out.stat().st_mtime_ns, modified)
+
     def test_wiped_sender_state(self):
         self.interrupt_at(1_000_000)
         shutil.rmtree(self.transfer.send_state)

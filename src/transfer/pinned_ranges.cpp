@@ -1,0 +1,53 @@
+#include "transfer/pinned_ranges.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "transfer/disk_watchdog.h"
+#include "transfer/pieces.h"
+
+namespace taketurns::transfer {
+namespace {
+
+// A read that goes straight to a disk must be aligned. A file in memory has no disk that could differ.
+bool cache_can_hide_the_disk(const File& own) {
+  const DiskCall call("examine", own.name());
+  struct statfs system {};
+  if (::fstatfs(own.descriptor(), &system) == 0 && (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC)) {
+    return false;
+  }
+  std::byte byte;
+  return ::fcntl(own.descriptor(), F_SETFL, O_DIRECT) != 0 || ::read(own.descriptor(), &byte, 1) >= 0;
+}
+
+}  // namespace
+
+std::vector<FileRange> pinned_ranges(const File& file, uint64_t size) {
+  if (size == 0 || !cache_can_hide_the_disk(file.reopened())) return {};
+  {
+    const DiskCall call("examine", file.name());
+    ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  std::vector<FileRange> pinned;
+  for (uint64_t offset = 0; offset < size; offset += kPieceSize) {
+    const DiskCall call("examine", file.name());
+    const size_t length = std::min<uint64_t>(kPieceSize, size - offset);
+    void* const mapping = ::mmap(nullptr, length, PROT_READ, MAP_PRIVATE, file.descriptor(), offset);
+    if (mapping == MAP_FAILED && errno == ENODEV) break;  // Its file system has no pages to map.
+    if (mapping == MAP_FAILED) throw errno_error("cannot examine " + file.name(), ErrorCode::storage);
+    std::vector<unsigned char> pages(length / ::getpagesize() + 1);
+    const bool is_known = ::mincore(mapping, length, pages.data()) == 0;
+    ::munmap(mapping, length);
+    if (!is_known || std::ranges::any_of(pages, [](unsigned char page) { return (page & 1) != 0; })) {
+      pinned.push_back({offset, length});
+    }
+  }
+  return pinned;
+}
+
+}  // namespace taketurns::transfer
