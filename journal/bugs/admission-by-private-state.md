@@ -17,7 +17,7 @@ A generation from a change was not recorded under its group's name.
 ## Fix
 
 Newcomers enter without a vote, and a second agreement after the join gives them one. Silent applicants and the end of patience are part of the shared knowledge.
-All members remember used tickets, and generations are recorded under their names.
+All members remember used tickets, their owners decline a second welcome, and generations are recorded under their names.
 
 ## Cost
 

@@ -65,6 +65,7 @@ std::vector<Newcomer> Registry::applicants(const std::string& name) {
 
 void Registry::forget(const Newcomer& applicant) {
   std::erase_if(applicants_, [&](const auto& entry) { return entry.second.newcomer.is(applicant); });
+  if (std::ranges::count(used_tickets_, std::pair(applicant.card.id, applicant.ticket)) > 0) return;
   used_tickets_.emplace_back(applicant.card.id, applicant.ticket);
   if (used_tickets_.size() > kMaxRemembered) used_tickets_.pop_front();
 }
@@ -90,8 +91,14 @@ void Registry::on_welcome(PeerId sender, const Envelope& envelope) {
   const std::optional<Charter> charter = notice.code != 0 ? take_record<Charter>(bytes) : std::nullopt;
   if (charter && notice.rank < std::ssize(charter->members) &&
       charter->members[notice.rank].card.id == monitor_.card().id) {
-    if (!awaited->second.on_welcome) return decline(*charter, notice.rank, sender);
-    awaited_.extract(awaited).mapped().on_welcome(*charter, notice.rank);
+    Awaited& request = awaited->second;
+    request.parts.erase(sender);
+    if (request.entered == charter->id) return;
+    const OnWelcome enter = request.on_welcome;
+    if (!enter) return decline(*charter, notice.rank, sender);
+    request.entered = charter->id;
+    give_up_welcome(envelope.to);
+    enter(*charter, notice.rank);
   }
 }
 

@@ -47,8 +47,9 @@ class Registry {
   };
 
   struct Awaited {
-    OnWelcome on_welcome;                 // It is empty once the request has been given up.
+    OnWelcome on_welcome;                 // It is empty once the request is over.
     std::map<PeerId, std::string> parts;  // What each member has sent so far.
+    std::optional<uint64_t> entered;      // The charter for which the ticket was used. Any other is declined.
   };
 
   void on_welcome(PeerId sender, const Envelope& envelope);

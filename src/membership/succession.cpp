@@ -49,7 +49,7 @@ Succession::Succession(Environment& environment, Membership& membership, const G
       timer_(environment.transport, [this] { review(); }) {
   if (charter != nullptr) enter(charter->id);
   for (const Charter::Member& member : charter_.members) {
-    if (!member.previous) environment.lobby.registry().forget({.card = member.card, .ticket = member.ticket});
+    if (member.ticket != 0) environment.lobby.registry().forget({.card = member.card, .ticket = member.ticket});
   }
 }
 

@@ -680,6 +680,27 @@ TEST(Grow, ALateGreetingDoesNotListAUsedTicketAgain) {
   job.pass(1ms);
 }
 
+TEST(Grow, ANewcomerDeclinesASecondWelcomeForOneTicket) {
+  SimulatedJob job(2);
+  job.pass(1s);
+  const auto registry = [&](int host) -> Registry& { return job.process(host).environment.lobby.registry(); };
+  std::vector<uint64_t> entered;
+  std::vector<uint64_t> declined;
+  job.hosts[1].run(
+      [&] { registry(1).await_welcome(1, [&](const Charter& charter, int) { entered.push_back(charter.id); }); });
+  job.hosts[0].run([&] {
+    const PeerCard newcomer = job.process(1).monitor.card();
+    for (const uint64_t id : {7, 7, 8}) {
+      registry(0).enter({id, 0}, [&, id](PeerId, int, const Knowledge&) { declined.push_back(id); });
+      registry(0).welcome({.card = newcomer, .ticket = 1}, 1,
+                          encode(Charter{.id = id, .members = {{job.process(0).monitor.card()}, {newcomer}}}));
+    }
+  });
+  job.pass(1s);
+  EXPECT_THAT(entered, ElementsAre(7));
+  EXPECT_THAT(declined, ElementsAre(8));
+}
+
 TEST(Shrink, TurnsAwayARankThatAsksForTheLastGeneration) {
   ElasticJob job(3);
   job.pass(1s);
