@@ -75,6 +75,11 @@ LAYOUTS = {
     ),
     "NCCL's is absent": (FAST, {**STORE, "NCCL_SOCKET_IFNAME": "=fast"}, "192.168.0."),
     "named on IPv6": ([IPV6], {"MASTER_ADDR": "fd00::1", "TAKETURNS_INTERFACE": "eth0"}, "[fd00::"),
+    "named, with an address that only its host can use": (
+        [IPV4, "ip address add 169.254.7.%s/32 dev eth0 scope link"],
+        {**STORE, "TAKETURNS_INTERFACE": "eth0"},
+        "192.168.0.",
+    ),
     "link-local": (["ip address add fe80::%s/64 dev eth0 nodad"], {"MASTER_ADDR": "fe80::1%eth0"}, "[fe80::"),
     "first address is wrong": (
         [IPV4, "ip link add other up type bridge", "ip address add 10.9.0.%s/24 dev other"],

@@ -4,7 +4,10 @@
 #include <net/if.h>
 #include <netdb.h>
 #include <netinet/in.h>
+#include <taketurns/address.h>
+#include <taketurns/error.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <memory>
 #include <system_error>
@@ -24,6 +27,14 @@ std::string host_of(const sockaddr* address) {
   return std::string_view(text).starts_with(kMappedIpv4) ? text + kMappedIpv4.size() : text;
 }
 
+// Linux lists the addresses of the narrowest scope first, which other hosts may not reach.
+void put_best_first(const std::string& interface, std::vector<std::string>& hosts) try {
+  const std::string best = to_string(Address::of_interface(interface));
+  std::ranges::stable_partition(
+      hosts, [&](const std::string& host) { return best == host + ":0" || best == "[" + host + "]:0"; });
+} catch (const Error&) {  // It has no usable address, or has just gone.
+}
+
 }  // namespace
 
 std::map<std::string, std::vector<std::string>> addresses_by_interface() {
@@ -35,6 +46,9 @@ std::map<std::string, std::vector<std::string>> addresses_by_interface() {
     if ((entry->ifa_flags & IFF_UP) != 0 && is_ip(entry->ifa_addr)) {
       found[entry->ifa_name].push_back(host_of(entry->ifa_addr));
     }
+  }
+  for (auto& [interface, hosts] : found) {
+    if (hosts.size() > 1 && !hosts.front().starts_with("127.")) put_best_first(interface, hosts);
   }
   return found;
 }
