@@ -12,10 +12,17 @@ The wait deadlocked models that communicate in their backward pass, and the gues
 
 Four cases needed more.
 
-- The thread is released by a final callback that the last bucket queues. An earlier bucket may belong to a nested backward pass, whose end is the middle of the outer one.
+- The thread is released by a final callback that each bucket queues. In a nested backward pass, whose end is the middle of the outer one, only the last bucket does.
 - A static graph's first buckets are started and awaited within one final callback, so there the last hook waits itself.
 - Under `Join`, a rank without inputs waits for its buckets before it sums the unused parameters, and the others do so afterwards. Its hooks therefore return finished futures, and the real ones are awaited last.
 - Without a warm start, one bucket's callback clears what PowerSGD's hook has prepared for the next. So once it compresses, its whole hook runs in the bucket's turn. It had no overlap to lose.
+
+A tester found four faults in the first version.
+
+- `barrier` and `is_completed` in a hook did not follow its callbacks (`torch/barrier-in-a-hook-passes-its-callbacks`).
+- Only the last bucket released the thread, and DDP can skip it (`torch/hook-hangs-if-the-last-bucket-is-skipped`).
+- A hook can hide PowerSGD's state (`torch/wrapped-powersgd-state-fails`). Without a warm start, its callbacks are now awaited in place. Gloo fails that program.
+- A sparse sum's callback that ran at once cleared the call's label (`torch/sparse-sum-in-a-callback-makes-the-ranks-differ`).
 
 ZeRO's two overlapping hooks, alone and around PowerSGD, gave the same sum of weights as with 0.4.
 

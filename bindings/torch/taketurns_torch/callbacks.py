@@ -124,6 +124,8 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
         if origin and (sequence := ddp_hooks.current_sequence()):
             derived = original(relay := torch.futures.Future(), run)
             origin = _relay_in_turn(sequence, future, origin, relay)
+            if ddp_hooks.must_precede_the_next_hook(callback):
+                sequence.finish()
         else:
             if origin and origin.needs_only_collectives and ddp_hooks.is_in_a_turn():
                 _await_end(future)  # So that it runs within the turn.

@@ -10,6 +10,7 @@ from __future__ import annotations
 import collections
 import contextvars
 import functools
+import inspect
 import queue
 import threading
 import weakref
@@ -83,6 +84,7 @@ class _ThreadState(threading.local):
     def __init__(self) -> None:
         self.sequences: weakref.WeakSet[Sequence] = weakref.WeakSet()  # Those to which it has added.
         self.runs_turns = False
+        self.nested_passes = 0
 
 
 _this_thread = _ThreadState()
@@ -121,6 +123,13 @@ def _is_compressing_by_powersgd(state: Any) -> bool:
     return bool(is_ours and state.iter >= state.start_powerSGD_iter)
 
 
+def must_precede_the_next_hook(callback: Any) -> bool:
+    """PowerSGD's must, without a warm start, if the hook has not been put off as a whole since it hides its state."""
+    if not str(getattr(callback, "__module__", "")).endswith(".powerSGD_hook"):
+        return False
+    return not getattr(inspect.getclosurevars(callback).nonlocals.get("state"), "warm_start", True)
+
+
 def _run_hook(sequence: Sequence, comm_hook: _Hook, state: Any, bucket: Any) -> Any:
     def run_whole(_: Any) -> Any:
         extension.load().before_a_collective()
@@ -149,11 +158,11 @@ def watching_the_hook(original: Callable[..., None]) -> Callable[..., None]:
             if sequence.turns and (left := _after_shadowing.get()) is not None:
                 left += [sequence.finish, future.wait]
                 (future := torch.futures.Future()).set_result(bucket.buffer())
-            elif sequence.turns and bucket.is_last():
-                if torch._C._current_autograd_node() is None:  # A static graph's first buckets come after the pass.
+            elif torch._C._current_autograd_node() is None:  # A static graph's first buckets come after the pass.
+                if bucket.is_last():
                     sequence.finish()
-                else:  # This comes before DDP's own final wait.
-                    torch.autograd.Variable._execution_engine.queue_callback(sequence.finish)
+            elif bucket.is_last() or _this_thread.nested_passes == 1:  # DDP may skip the last bucket.
+                torch.autograd.Variable._execution_engine.queue_callback(sequence.finish)  # Before DDP's final wait.
             return future
 
         original(reducer, state, hook)
@@ -166,10 +175,36 @@ def _finishing_its_callbacks(original: Callable[..., bool]) -> Callable[..., boo
     @functools.wraps(original)
     def wait(self: Any, *arguments: Any, **options: Any) -> bool:
         result = original(self, *arguments, **options)
-        finish(lambda turn: any(work() is self for work in turn.works))
+        if result:
+            finish(lambda turn: any(work() is self for work in turn.works))
         return result
 
     return wait
+
+
+def _following_the_callbacks(original: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(original)
+    def barrier(self: Any, *arguments: Any, **options: Any) -> Any:
+        if sequence := current_sequence():
+            sequence.finish()
+        return original(self, *arguments, **options)
+
+    return barrier
+
+
+def _holding_handlers(original: Callable[..., Any]) -> Callable[..., Any]:
+    """One that ran between two buckets would put its collectives among theirs, or end the step on one rank alone."""
+
+    @functools.wraps(original)
+    def run_backward(*arguments: Any, **options: Any) -> Any:
+        with held_signals.hold():
+            try:
+                _this_thread.nested_passes += 1
+                return original(*arguments, **options)
+            finally:
+                _this_thread.nested_passes -= 1
+
+    return run_backward
 
 
 def _finishing_last(original: Callable[[Any], None]) -> Callable[[Any], None]:
@@ -194,4 +229,8 @@ def _finishing_last(original: Callable[[Any], None]) -> Callable[[Any], None]:
 def _watch_waits() -> None:
     work, join_hook = torch.distributed.Work, torch.nn.parallel.distributed._DDPJoinHook
     work.wait = _finishing_its_callbacks(work.wait)
+    work.is_completed = _finishing_its_callbacks(work.is_completed)
+    torch.distributed.ProcessGroup.barrier = _following_the_callbacks(torch.distributed.ProcessGroup.barrier)
+    run_backward = _holding_handlers(torch.autograd._engine_run_backward)
+    torch.autograd._engine_run_backward = torch.compiler.disable(run_backward, recursive=False)
     join_hook.main_hook = _finishing_last(join_hook.main_hook)

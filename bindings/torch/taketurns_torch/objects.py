@@ -18,7 +18,7 @@ import torch
 from torch.distributed import distributed_c10d as c10d
 from torch.utils._pytree import tree_leaves
 
-from . import extension, held_signals
+from . import held_signals
 from .lookup import native_group
 
 _CALLS = ("all_gather_object", "broadcast_object_list", "gather_object", "scatter_object_list")
@@ -81,7 +81,6 @@ def _recording(function: FunctionType) -> Callable[..., Any]:
         group = bound.arguments.pop("group") or c10d.GroupMember.WORLD
         if (ours := native_group(group)) is None:
             return function(*arguments, **options)
-        extension.load().before_a_collective()
         with held_signals.hold():
             call = _Call(function, bound.arguments, ours.calls())
             try:

@@ -53,7 +53,9 @@ def clip_in_some_steps(waits):
             work.wait()
         future = work.get_future().then(clip)
         if waits:
-            {"future": future, "work": work, "all": torch.futures.collect_all([future])}[waits].wait()
+            ways = {"future": future.wait, "work": work.wait, "all": torch.futures.collect_all([future]).wait}
+            ways |= {"barrier": dist.barrier, "poll": lambda: list(iter(work.is_completed, True))}
+            ways[waits]()
             assert (step, bucket.index()) in clipped
         elif bucket.is_last() and rank == 0:
             tell(step)
@@ -67,9 +69,30 @@ def clip_in_some_steps(waits):
         check_gradients(model)
 
 
-@pytest.mark.parametrize("waits", [None, "future", "work", "all"])
+@pytest.mark.parametrize("waits", [None, "future", "work", "all", "barrier", "poll"])
 def test_a_callback_may_start_a_hidden_collective_in_only_some_steps(waits):
     ranks.run(clip_in_some_steps, 3, waits)
+
+
+def wait_on_only_one_rank():
+    rank = start()
+
+    def clip(future):
+        dist.all_reduce(norm := future.value()[0].norm())
+        return future.value()[0] / norm
+
+    def hook(_, bucket):
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(clip)
+        if rank != 0:
+            future.wait()
+        return future
+
+    with pytest.raises(RuntimeError, match="the ranks differ"):
+        backward(model_with(hook, find_unused_parameters=True))
+
+
+def test_a_hook_that_waits_for_a_communicating_callback_on_only_one_rank_fails():
+    ranks.run(wait_on_only_one_rank, 2)
 
 
 def through_an_own_future(_, bucket):

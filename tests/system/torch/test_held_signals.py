@@ -17,8 +17,8 @@ from test_interrupts import once_blocked, start
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
 
 
-def signal_beside_a_late_rank(way):
-    """Rank 1 joins the sum only once rank 0's program has gone past the signal."""
+def signal_beside_a_late_rank():
+    """Rank 1 joins the sum well after rank 0 has had its signal."""
     held_signals._MAX_STALL = ranks.PATIENCE
     seen, has_run = [], threading.Event()
 
@@ -33,22 +33,21 @@ def signal_beside_a_late_rank(way):
     assert signal.getsignal(signal.SIGUSR1) is save
     if rank == 1:
         hear("signalled")
+        time.sleep(2)
     work = dist.all_reduce(weights := torch.ones(1000), async_op=True)
     if rank == 0:
-        signal.raise_signal(signal.SIGUSR1)
         tell("signalled")
+        signal.raise_signal(signal.SIGUSR1)
+        assert has_run.is_set()  # It keeps its place in the program.
     else:
         work.wait()
         save()
-    if way == "sleep":
-        assert has_run.wait(ranks.PATIENCE / 2)
     dist.all_reduce(later := torch.ones(1))
     assert seen == [2, 20] and later == 2
 
 
-@pytest.mark.parametrize("way", ["sleep", "call"])
-def test_a_handler_runs_after_an_unfinished_sum_and_before_the_next(way):
-    ranks.run(signal_beside_a_late_rank, 2, way)
+def test_a_handler_runs_after_an_unfinished_sum_and_before_the_next():
+    ranks.run(signal_beside_a_late_rank, 2)
 
 
 def poll_a_long_sum():

@@ -171,6 +171,7 @@ bool Buffers::is_usable_in_place(const at::Tensor& tensor) const {
 
 const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor staging) {
   has_staging_ |= staging.defined();
+  bytes_ += static_cast<int64_t>((staging.defined() ? staging : tensor).nbytes());
   uses_.push_back({tensor, std::move(staging), Footprint(tensor), access, divisor_});
   return uses_.back().staging.defined() ? uses_.back().staging : tensor;
 }

@@ -57,6 +57,7 @@ class Buffers {
   /// Gives up the memory that the tensors had at the call. Call it once at most, after the call has ended.
   std::vector<c10::Storage> take_storages() const;
   bool is_empty() const { return uses_.empty(); }
+  int64_t bytes() const { return bytes_; }
   bool has_staging() const { return has_staging_; }
   bool derives_result() const { return compute_result_ != nullptr; }
   bool has_results_to_write() const { return has_staging_ || compute_result_; }
@@ -85,6 +86,7 @@ class Buffers {
   Tensors results_;
   std::function<at::Tensor()> compute_result_;
   std::vector<Use> uses_;
+  int64_t bytes_ = 0;
   bool has_staging_ = false;
   std::optional<int> divisor_;                            // For an average of integers.
   std::map<const std::byte*, const std::byte*> targets_;  // Maps the start of each output to its end.

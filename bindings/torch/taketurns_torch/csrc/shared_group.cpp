@@ -1,5 +1,7 @@
 #include "shared_group.h"
 
+#include <c10/util/ScopeExit.h>
+
 #include "base/per_process.h"
 #include "completer.h"
 #include "task.h"
@@ -58,11 +60,13 @@ bool SharedGroup::call(const CallOptions& options, const std::function<void(Grou
   const std::lock_guard lock(mutex_);
   if (!membership_) return false;
   Group& group = membership_->group;
-  group.set_label(options.label);
-  const bool has_own_timeout = options.timeout && options.timeout != options_.timeout;
-  if (has_own_timeout) group.set_timeout(*options.timeout);
+  const auto apply = [&](const CallOptions& wanted) {
+    if (wanted.label != applied_.label) group.set_label(wanted.label);
+    if (wanted.timeout != applied_.timeout) group.set_timeout(wanted.timeout.value_or(options_.timeout));
+    return std::exchange(applied_, wanted);
+  };
+  const auto restore = c10::make_scope_exit([&, outer = apply(options)] { apply(outer); });
   calls(group);
-  if (has_own_timeout) group.set_timeout(options_.timeout);
   return true;
 }
 

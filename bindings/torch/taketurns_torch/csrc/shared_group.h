@@ -121,6 +121,7 @@ class SharedGroup {
   mutable std::recursive_mutex mutex_;  // An operation's callback may run at once, and make further calls.
   GroupOptions options_;
   std::shared_ptr<Membership> membership_;
+  CallOptions applied_;
   LastCall last_call_;
 
   mutable std::mutex tasks_mutex_;

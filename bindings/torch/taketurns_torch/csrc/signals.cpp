@@ -27,24 +27,36 @@ std::vector<std::function<void()>> aborts_for_unfinished() {
   return aborts;
 }
 
-bool main_thread_has_lent_tensors() {
+/// The main thread's unfinished collectives that have tensors.
+struct Lent {
+  uint64_t last_call = 0;
+  int64_t max_traffic = 0;  // A generous limit to the bytes that this rank sends and receives for them.
+};
+
+Lent lent_after(uint64_t call) {
+  Lent lent;
   for (const auto& group : SharedGroup::all()) {
+    int64_t bytes = 0;
     for (const auto& task : group->unfinished()) {
-      const bool has_tensors = !task->buffers().is_empty();
-      if (task->is_collective() && task->is_from_main_thread() && has_tensors && !task->is_finished()) return true;
+      if (task->number() <= call || !task->is_collective() || !task->is_from_main_thread()) continue;
+      if (task->buffers().is_empty() || task->is_finished()) continue;
+      lent.last_call = std::max(lent.last_call, task->number());
+      bytes += task->buffers().bytes();
     }
+    if (bytes > 0) lent.max_traffic += 4 * bytes * std::ssize(group->options().members);
   }
-  return false;
+  return lent;
 }
 
-/// This polls, since the program is in no wait, and so Ctrl-C must abort no group.
-bool main_threads_collectives_finish_within(double seconds) {
+/// Returns those that are left after this time. It polls, since the program is in no wait that Ctrl-C should abort.
+std::optional<Lent> await_lent_tensors(uint64_t after_call, double seconds) {
   const Time end = std::chrono::steady_clock::now() + from_seconds(seconds);
-  while (main_thread_has_lent_tensors()) {
-    if (std::chrono::steady_clock::now() >= end) return false;
+  while (true) {
+    const Lent lent = lent_after(after_call);
+    if (lent.last_call == 0) return std::nullopt;
+    if (std::chrono::steady_clock::now() >= end) return lent;
     std::this_thread::sleep_for(std::chrono::microseconds(500));
   }
-  return true;
 }
 
 /// It grows while any group of this process moves data.
@@ -70,8 +82,10 @@ void bind_signals(pybind11::module_& module) {
   module.def("is_ctrl_c_repeated", is_ctrl_c_repeated);
   module.attr("MIN_CTRL_C_GAP") = to_seconds(python::kMinCtrlCGap);
   module.def("keep_last_calls", SharedGroup::keep_last_calls, WithoutGil());
-  module.def("is_in_backward", is_in_backward);
-  module.def("main_threads_collectives_finish_within", main_threads_collectives_finish_within, WithoutGil());
+  pybind11::class_<Lent>(module, "Lent", pybind11::module_local())
+      .def_readonly("last_call", &Lent::last_call)
+      .def_readonly("max_traffic", &Lent::max_traffic);
+  module.def("await_lent_tensors", await_lent_tensors, WithoutGil());
   module.def("bytes_moved", bytes_moved, WithoutGil());
   module.def("call_before_collectives", call_before_collectives);
   module.def("before_a_collective", before_a_collective, WithoutGil());
