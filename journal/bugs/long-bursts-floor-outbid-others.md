@@ -42,3 +42,7 @@ The last column is of long bursts that begin beside a job that never pauses, of 
 | **Not doubled, after 0.35** | 0.3% | 14 |
 
 Capping every floor at the budget and following a rising floor during drains gained nothing in that case. Counting the floor in the budget helped only where a NIC's rate was stated far too high.
+
+**On unlike routes the fault is still open,** as the tester of this fix found. A long burst that crosses three more trunks, all idle, makes 7% to 9% of its neighbour's bursts late on real sockets, against 11% before.
+The cause is the path's factor in the weight, and leaving the wait out of the floor's factor changed nothing there. Taking the factor from long bursts' weights gave 45 simulated late bursts for 270,
+but 52 for 29 where all the trunks are busy.
