@@ -25,4 +25,7 @@ Two programs look alike to the backend. Both have a sum that waits for a late ra
 In the other it sets the flag for which the program is polling, and must. A handler therefore runs after 5 s in which no data has moved,
 with a warning. If the late rank comes just then, the tensor changes under it. A posted `irecv` is the same case from the start.
 
+A fixed 5 s failed `torch/torch-second-handler-sees-tensors-change`, whose peer is 7 s late for every sum. So the length of the wait in which the signal came is added.
+That at most doubles a delay which the handler has had already. A rank that is much later than before still tears the checkpoint.
+
 Only stopping the operation for the length of the handler would close that. Release 0.3 did, and [it hung or spoiled other programs](handlers-and-pairing.md).

@@ -102,10 +102,11 @@ def _run_handlers() -> None:
 
 def _await_collectives() -> None:
     native, stall = extension.load(), 0.0
+    patience = _MAX_STALL + native.length_of_recent_wait()  # A rank that was late may be as late again.
     if not (lent := native.await_lent_tensors(_held.stalled_call, _STEP)):
         return
     moved, may_move = native.bytes_moved(), lent.max_traffic  # Any more is another thread's.
-    while stall < _MAX_STALL:
+    while stall < patience:
         if not (lent := native.await_lent_tensors(_held.stalled_call, _STEP)):
             return
         stall += _STEP

@@ -13,6 +13,8 @@ using Awaited = std::function<bool(Duration)>;
 
 /// Returns whether it happened within the limit. Ctrl-C throws python_error, and other signals stay pending.
 bool wait_interruptibly(const Awaited& awaited, Duration limit);
+/// How long the main thread was in such a wait, if that has only just ended.
+Duration length_of_recent_wait();
 
 /// While one exists, its thread sleeps for ever if it comes back for the GIL of an interpreter that is ending.
 struct SleepsAtExit {

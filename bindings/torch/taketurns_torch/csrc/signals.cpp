@@ -86,6 +86,7 @@ void bind_signals(pybind11::module_& module) {
       .def_readonly("last_call", &Lent::last_call)
       .def_readonly("max_traffic", &Lent::max_traffic);
   module.def("await_lent_tensors", await_lent_tensors, WithoutGil());
+  module.def("length_of_recent_wait", [] { return to_seconds(length_of_recent_wait()); });
   module.def("bytes_moved", bytes_moved, WithoutGil());
   module.def("call_before_collectives", call_before_collectives);
   module.def("before_a_collective", before_a_collective, WithoutGil());
