@@ -43,6 +43,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [real-rings](real-rings.md) | Allow for a real thread's passes, where a buffer holds only a few batches. | Stands |
 | [switch-class](switch-class.md) | Mark the data, and run no guard where the operator gives it a class. | Stands |
 | [real-machines](real-machines.md) | Ask four machines whether jobs take turns and collectives beat TCP. | Mostly they do not |
+| [late-bursts](late-bursts.md) | Let every estimate recover, and tell a cable's loss and a crowd's queue by evidence. It ends with the next steps. | Stands |
 
 ## The protocol
 
@@ -104,6 +105,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [ending-a-call](ending-a-call.md) | Leave last words in TCP, and wait for no acknowledgement. | Stands |
 | [polling-through-a-call](polling-through-a-call.md) | Poll for as long as a small call's messages keep coming. | Stands |
 | [deaths-that-cannot-show-sooner](deaths-that-cannot-show-sooner.md) | Wait for the limit wherever a healthy job would look the same as a death. | Stands |
+| [signed-connections](signed-connections.md) | Let only a signed TCP close free a vote. | Stands |
 
 ## Interfaces
 

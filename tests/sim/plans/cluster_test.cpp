@@ -124,6 +124,7 @@ TEST_P(EveryShape, TakesTurnsWithItsLike) { EXPECT_LT(stretch_beside_its_like(Ge
 
 TEST(Cluster, OpenBugJobsOfManySmallCallsKeepOverlapping) {
   const double stretch = stretch_beside_its_like({.hosts_per_rack = 2, .size = 100'000, .calls = 12});
+  EXPECT_LT(stretch, 1.5);
   expect_known_fault(stretch >= kStretchInTurns, fmt::format("bursts take {:.2f} times as long as alone", stretch),
                      Shows::by_chance);
 }

@@ -256,7 +256,8 @@ TEST_F(FlushBetweenCommits, OpenBugFailsIfASlowReceiversCommitPassesIt) {
   EXPECT_FALSE(flushes(messages[0]));
   commit();
   bed.run_for(450ms);
-  expect_known_fault(sender->acknowledged().messages != 1, "the commit does not end the flush");
+  EXPECT_LE(sender->acknowledged().messages, 1);
+  expect_known_fault(sender->acknowledged().messages == 0, "the commit does not end the flush");
 }
 
 TEST_F(FlushBetweenCommits, EndsAtTheNextOneThoughTheSenderNeverHeardOfIt) {
