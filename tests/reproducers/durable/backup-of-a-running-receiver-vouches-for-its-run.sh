@@ -2,7 +2,7 @@
 # B1, S7 and O9: a receiver's whole state folder is backed up while it runs, so a commit comes between the copies of its
 # files. The backup is restored in a later run with other bytes, and the application resumes at its own cursor. For a
 # sender that has lost its state, the right bytes must not diverge, and a flush of the earlier run's bytes must fail. In
-# the control no commit comes between the copies.
+# the control no commit comes between the copies. A stream has one state file, so its backup cannot be torn.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 def start_job(**receiver_options):
     one, two = Worker(A, "s"), Worker(B, "r")
