@@ -35,4 +35,10 @@ The PyTorch backend was timed on a busy machine, with two ranks through shared m
 | A tiny sparse sum | 141 to 165 µs | 210 to 421 µs |
 | A step with the fp16 hook | 6.3 to 7.0 ms | 7.1 to 7.6 ms |
 
-Durable streams were not timed. Each `receive` now reads a clock, and a restart waits for one more sync.
+Each durable `receive` now reads a clock, and a receiver with shards takes a lock for each timed batch. Neither showed in three runs each of 9a5212b5 and 0750faa9 on the idle machine.
+
+| Case | 0.4 | With the fixes |
+| --- | --- | --- |
+| `datapath_bench throughput`, durable | 47.5 to 56.7 Gbit/s | 53.9 to 58.0 Gbit/s |
+| The same with messages of 1 KB | 2.6 to 3.0 Gbit/s | 2.8 to 3.2 Gbit/s |
+| `shards_bench --cores 9 --shards 0 --size 300MB` | 34.9 to 37.1 Gbit/s | 34.8 to 38.5 Gbit/s |
