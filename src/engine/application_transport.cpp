@@ -119,6 +119,9 @@ class ApplicationTransport::SendEnd final : public End<SendStream> {
   void set_flushing(bool flushing) override {
     transport_.change([&] { stream_->set_flushing(flushing); });
   }
+  void set_split(FlowSplit split) override {
+    transport_.change([&] { stream_->set_split(split); });
+  }
   Duration note_full_queue(bool has_grown) override { return stream()->note_full_queue(has_grown); }
   std::optional<Address> misdirection() const override { return stream()->misdirection(); }
   std::optional<Cursor> seek_request() const override { return stream()->seek_request(); }
@@ -180,6 +183,9 @@ class ApplicationTransport::ReceiveEnd final : public End<ReceiveStream> {
   }
   void commit(const Cursor& end) override {
     transport_.change([&] { stream_->commit(end); });
+  }
+  void hurry_commits() override {
+    transport_.change([&] { stream_->hurry_commits(); });
   }
   Cursor committed() const override { return stream()->committed(); }
   Bytes arrived() const override { return stream()->arrived(); }
