@@ -59,10 +59,15 @@ function(taketurns_test name)
     set(sanitized TEST_PREFIX ${test_prefix} TEST_FILTER -${many_seeds})
   endif()
   taketurns_clock(${name})
+  # In virtual time the limit only catches a hang, and the longest tests share their cores with compilers.
+  set(seconds 600)
+  if(clock STREQUAL virtual-time)
+    set(seconds 2400)
+  endif()
   # Before CMake 3.29, this property is the only way to start a discovered test through another command.
   set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR ${own_network})
   gtest_discover_tests(${name}_test ${sanitized} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
-                       NO_PRETTY_VALUES PROPERTIES TIMEOUT 600 LABELS ${clock})
+                       NO_PRETTY_VALUES PROPERTIES TIMEOUT ${seconds} LABELS ${clock})
 endfunction()
 
 # taketurns_program_test(NAME PROGRAM ARGUMENT... [PROPERTIES [PROPERTY VALUE]...]) runs a target or a file as a test in
