@@ -143,6 +143,7 @@ void RailSet::choose_rails() {
   std::ranges::transform(usable, in_use_.begin(), &RailBalance::Usable::rail);
   nics_.reset();
   Rate total = fastest_ = {};
+  decltype(nics_) counted;
   for (auto& [rail, rate, nic, peers_nic] : usable) {
     const Member& member = members_[rail];
     nic = static_cast<uint8_t>(Nic::index_of(member.rail.nic));
@@ -150,9 +151,13 @@ void RailSet::choose_rails() {
       peers_nic = listed.address.host == member.rail.host ? listed.nic : peers_nic;
     rate = member.rate;
     fastest_ = std::max(fastest_, member.rate);
-    if (!nics_.test(nic)) total = total + member.rate;
     nics_.set(nic);
+    // A rail that names no NIC may leave by the same one as another rail.
+    if (member.rail.nic == kAnyNic || counted.test(nic)) continue;
+    total = total + member.rate;
+    counted.set(nic);
   }
+  total = std::max(total, fastest_);
   if (members_[control_].state != State::working) control_ = in_use_.front();
   balance_.use(usable);
   for (const RailIndex rail : in_use_) ports(rail).set_part(static_cast<int>(in_use_.size() / nics_.count()));
