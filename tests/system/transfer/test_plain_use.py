@@ -1,5 +1,6 @@
 """keygen, send and recv, as a user runs them."""
 
+import contextlib
 import fcntl
 import os
 import pty
@@ -47,7 +48,12 @@ class PlainUse(TransferTest):
             self.transfer.source,
         ]
         subprocess.run([PROGRAM, "send", "--to", to, *arguments], stdout=subprocess.PIPE, stderr=terminal, check=True)
-        self.assertRegex(os.read(master, 65536).decode(), r"\[#+\] 100%  3MB of 3MB")
+        os.close(terminal)
+        shown = b""
+        with contextlib.suppress(OSError):  # The kernel passes the text on in pieces, and fails a read after the last.
+            while piece := os.read(master, 65536):
+                shown += piece
+        self.assertRegex(shown.decode(), r"\[#+\] 100%  3MB of 3MB")
         self.succeeds(receiver)
 
     def test_source_must_be_a_regular_file(self):
