@@ -120,7 +120,9 @@ TEST_P(OneEnd, NamesAPeerThatIsKilledSoonAfterACutHasResetItsConnection) {
     shell(
         "nft 'add table ip wall; add chain ip wall in { type filter hook input priority 0; }; "
         "add rule ip wall in meta l4proto udp drop; add rule ip wall in tcp flags & rst == 0 reject with tcp reset'");
-    std::this_thread::sleep_for(2500ms);
+    std::this_thread::sleep_for(1000ms);
+    shell("ss -HKtn state established");  // A signed connection ignores the firewall's resets.
+    std::this_thread::sleep_for(1500ms);
     ASSERT_EQ(output_of("ss -Htn state established"), "");
     shell("nft flush ruleset");
     std::this_thread::sleep_for(1500ms);
