@@ -392,8 +392,8 @@ TEST_F(Faults, ClosingGivesUpOnAFrozenReceiver) {
   EXPECT_LT(Clock::now() - began, 4s);
 }
 
-// Nothing that the receiver sends over UDP gets through, ever, so the slice can cross the network only once.
-TEST_F(Faults, AReceiveIsDoneAfterOneCrossingAndItsSendOutlastsTheReceiver) {
+// The receiver is killed as soon as its receive is done, and at first nothing that it sends over UDP gets through.
+TEST_F(Faults, AReceiveAwaitsItsReceiptAndItsSendOutlastsTheReceiver) {
   const bool permitted = run_in_own_network([&] {
     OtherRank other([](const Bootstrap& first) {
       const Net net(NCCL_PLUGIN);
@@ -407,14 +407,15 @@ TEST_F(Faults, AReceiveIsDoneAfterOneCrossingAndItsSendOutlastsTheReceiver) {
     const HandleBytes handle = other.bootstrap().receive();
     void* sender = net.connect(handle);
     other.bootstrap().receive();
-    // Both ends of two connections, which are probed once they have been greeted.
-    ASSERT_TRUE(eventually([] { return output_of("ss -Htno state established | grep -c keepalive") == "4\n"; }));
+    // Both ends of the connection, which are probed once they have been greeted.
+    ASSERT_TRUE(eventually([] { return std::stoi(output_of("ss -Htno state established | grep -c keepalive")) >= 2; }));
     drop_packets(fmt::format("udp sport {}", Handle::read(&handle).listener.port));
-    drop_packets("meta l4proto tcp ip length > 80");  // The last word comes well after the news of the death.
     std::array<std::byte, 100> bytes{};
     void *received = net.isend(sender, bytes), *unreceived = net.isend(sender, bytes);
+    std::this_thread::sleep_for(1s);
+    ASSERT_EQ(waitpid(other.process(), nullptr, WNOHANG), 0);
+    shell("nft flush ruleset");
     EXPECT_EQ(other.join(), SIGKILL);
-    shell("sleep 1.5; nft flush ruleset");
     EXPECT_EQ(net.wait(received), bytes.size());
     EXPECT_EQ(error_of([&] { net.wait(unreceived); }).result, Result::remote_error);
     net.close_sender(sender);
