@@ -20,22 +20,22 @@ found four open scripts whose bugs had been fixed, one stale row and one missing
 ## Outcomes
 
 The numbers are those of the list of known bugs in 0.4. The work was done by someone who fixed none of the code. "Open" means an expected failure with a known issue.
-K8.1 to K8.5 and K8.16 belong to the control law, and were not restored here.
+The control law's tests are not among these.
 
-| Entry | What had changed | Outcome |
-| --- | --- | --- |
-| K8.6 | Three limits that pay for safety | The search of agreements has lost its excuse for `no_quorum`, and passes its 20,000 seeds. The 0.3 s and 3.25 s stay, as [costs of fencing](fencing.md#costs), and each test keeps its old margin beyond them. |
-| K8.7, K8.8 | Four scripts shortened the wait of a receive from any source | Restored, and all open: 15 to 25 s for limits of 5 and 10 s. The groups' fault search counts such a timeout as an expected failure, though only seeds beyond those of CI reach one. |
-| K8.9 | Checkers excused `fenced` with no successor | The excuses in `kill_storm.py` and of a second timeout went with their causes. The others stay, and the new `pause-fences-an-end-without-a-successor` is open. See below. |
-| K8.10 | Scripts accepted "the ranks differ" | Two programs make their calls in one order, and work with Gloo. Both are restored and open. In the other five the ranks' orders do differ, or race, so refusing is right. The late callback has its variant with two functions again. `differ_harmlessly` is not restored, since one of the open scripts shows its fault. |
-| K8.11 | A mutual wait had to last for ever | Restored, and open: the call now gives up, but after 10 s for a timeout of 2 s. The inverted script now gives its calls long deadlines, under which a stall is right. Tests of the inspection of threads are not restored, since that was removed on purpose. |
-| K8.12 | Upgrades could fail once | `upgraded-seek-diverges` is restored and open, and its weaker form has a name of its own. A finished end must now fail alone whatever its release, and the script demands that. Two tests of `test_closing.py` cover the finished state of 0.2. |
-| K8.13 | Twenty scripts of `durable` were deleted | See below. |
-| K8.14 | Six scripts about signals were deleted | Five are back under the rule that a handler runs after the wait, and pass. Three still demand a whole checkpoint, but their peer waits at most 7 s for the handler. Two keep their limits for Ctrl-C. The sixth and `Holding.*` tested `hold()`, which is gone. The deleted pytests were not restored. Those of PyTorch were read: they have successors, or need holds or the reordering of callbacks. `wait_in_every_way` still exempts rank 1, whose callback may run on the test's own thread. |
-| K8.15 | Tests of resuming were narrowed | `FlushBeforeAnEmptyMessage.*` flushes each message again, and passes. Four cases of `FlushBetweenCommits` are open, and one of them had demanded the failure. Starts before a CRC must fail, which `NoRecordFromBeforeTheUpgrade*` demands. The other removed tests were judged by name only: they test `.arrivals` or a second digest. |
-| K8.17 | Limits grew by 3.25 s | Kept. Each is the old limit plus the successor's wait, without which a predecessor could still hold its lease. With the old limits put back, the three tests of names and moves took 3.6 to 4.4 s, within the 5 s allowed for a wiped disk. |
-| K8.18 | New tests lost cases | The shape of twelve small calls is back, and open: 1.32 for a limit of 1.25. Exits are tested with 8 ranks again, and layouts with 20 seeds. The barrier's limit is exact for its radix of 4. `CoreContention` is no longer told of losses under 300 µs, so its cases of 50 µs cannot occur. |
-| K8.19 | One relaunch for two | It has two again, judges failed jobs and prints the bystanders' times. It is still open: 29% was resent, against 1.5% in the control, on three shared cores. |
+| What had changed | Outcome |
+| --- | --- |
+| Three limits that pay for safety | The search of agreements has lost its excuse for `no_quorum`, and passes its 20,000 seeds. The 0.3 s and 3.25 s stay, as [costs of fencing](fencing.md#costs), and each test keeps its old margin beyond them. |
+| Four scripts shortened the wait of a receive from any source | Restored, and all open: 15 to 25 s for limits of 5 and 10 s. The groups' fault search counts such a timeout as an expected failure, though only seeds beyond those of CI reach one. |
+| Checkers excused `fenced` with no successor | The excuses in `kill_storm.py` and of a second timeout went with their causes. The others stay, and the new `pause-fences-an-end-without-a-successor` is open. See below. |
+| Scripts accepted "the ranks differ" | Two programs make their calls in one order, and work with Gloo. Both are restored and open. In the other five the ranks' orders do differ, or race, so refusing is right. The late callback has its variant with two functions again. `differ_harmlessly` is not restored, since one of the open scripts shows its fault. |
+| A mutual wait had to last for ever | Restored, and open: the call now gives up, but after 10 s for a timeout of 2 s. The inverted script now gives its calls long deadlines, under which a stall is right. Tests of the inspection of threads are not restored, since that was removed on purpose. |
+| Upgrades could fail once | `upgraded-seek-diverges` is restored and open, and its weaker form has a name of its own. A finished end must now fail alone whatever its release, and the script demands that. Two tests of `test_closing.py` cover the finished state of 0.2. |
+| Twenty scripts of `durable` were deleted | See below. |
+| Six scripts about signals were deleted | Five are back under the rule that a handler runs after the wait, and pass. Three still demand a whole checkpoint, but their peer waits at most 7 s for the handler. Two keep their limits for Ctrl-C. The sixth and `Holding.*` tested `hold()`, which is gone. The deleted pytests were not restored. Those of PyTorch were read: they have successors, or need holds or the reordering of callbacks. `wait_in_every_way` still exempts rank 1, whose callback may run on the test's own thread. |
+| Tests of resuming were narrowed | `FlushBeforeAnEmptyMessage.*` flushes each message again, and passes. Four cases of `FlushBetweenCommits` are open, and one of them had demanded the failure. Starts before a CRC must fail, which `NoRecordFromBeforeTheUpgrade*` demands. The other removed tests were judged by name only: they test `.arrivals` or a second digest. |
+| Limits grew by 3.25 s | Kept. Each is the old limit plus the successor's wait, without which a predecessor could still hold its lease. With the old limits put back, the three tests of names and moves took 3.6 to 4.4 s, within the 5 s allowed for a wiped disk. |
+| New tests lost cases | The shape of twelve small calls is back, and open: 1.32 for a limit of 1.25. Exits are tested with 8 ranks again, and layouts with 20 seeds. The barrier's limit is exact for its radix of 4. `CoreContention` is no longer told of losses under 300 µs, so its cases of 50 µs cannot occur. |
+| One relaunch for two | It has two again, judges failed jobs and prints the bystanders' times. It is still open: 29% was resent, against 1.5% in the control, on three shared cores. |
 
 ### The excuses for `fenced`
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# G16, K1.14. Two ranks open an endpoint and a group with no generation for each round, and sum the round's number. Rank 1 is
+# G16. Two ranks open an endpoint and a group with no generation for each round, and sum the round's number. Rank 1 is
 # killed between rounds 2 and 3, and starts again from the top. Its first group meets rank 0's third, with no error.
 # The control leaves the kill out.
 . "$(dirname "$0")/../lib/ranks.sh"

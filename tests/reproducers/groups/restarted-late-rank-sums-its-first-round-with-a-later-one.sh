@@ -1,5 +1,5 @@
 #!/bin/bash
-# G16, K1.14. Two ranks make a group with no generation for each round, and sum the round's number. Rank 1 starts late, so
+# G16. Two ranks make a group with no generation for each round, and sum the round's number. Rank 1 starts late, so
 # rank 0's first round times out and it goes on to its second. Rank 1's first round rightly fails too. It exits with that error,
 # and its launcher starts it again. Its first round now meets rank 0's second, and neither sees an error.
 # In the control, rank 1 goes on to its next round in place of exiting.
