@@ -270,7 +270,8 @@ bool OutboundFlow::on_handshake(const Rail& from, PortIndex port, const Handshak
     const AddressList listed = decode_addresses(reply.addresses, dialled.port);
     // A Hello may have been replayed to another endpoint with this key, whose addresses would keep the session alive.
     const auto is_greeted = [&](const NicAddress& each) { return each.address.host == rail.host; };
-    const bool is_peers = from.host == rail.host || std::ranges::any_of(listed, is_greeted);
+    const bool is_peers = reply.responder != handshake().identity() &&
+                          (from.host == rail.host || std::ranges::any_of(listed, is_greeted));
     // A peer with one NIC left lists none, but that one must be remembered.
     if (is_peers && (!listed.empty() || rail.host == dialled.host)) context_.peers.on_listed(dialled, listed);
     udp_.emplace(context_, dialled, rail, port, reply, *secret, outboxes_, burst_part_, totals_);

@@ -40,7 +40,9 @@ OutboundSession::OutboundSession(Context& context, const Address& peer, const Ra
       rails_(context, *this, control_.path().estimate(), peer, rail, port, read_header<uint64_t>(welcome.header.token)),
       writer_(context, responder_session_, sealer_, recovery_, totals),
       timer_(context.clock, [this] { on_timer(); }),
-      base_rtt_timer_(context.clock, [this] { send_base_rtt_probe(); }) {}
+      base_rtt_timer_(context.clock, [this] { send_base_rtt_probe(); }) {
+  is_with_itself_ = welcome.responder == context.handshake.identity();
+}
 
 OutboundSession::~OutboundSession() { context_.nic.withdraw(*this); }
 
@@ -81,7 +83,7 @@ void OutboundSession::on_overflows(const Overflows& overflows) {
 }
 
 void OutboundSession::on_addresses(const Addresses& addresses) {
-  if (latest_reply_ < addresses_reply_) return;
+  if (latest_reply_ < addresses_reply_ || is_with_itself_) return;
   addresses_reply_ = latest_reply_;
   const AddressList list = decode_addresses(addresses.list, peer_.port);
   context_.peers.on_listed(peer_, list);

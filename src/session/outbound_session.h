@@ -107,6 +107,8 @@ class OutboundSession final : public FlowSession,
   PacketNumber latest_reply_ = 0;  // The number of the reply that was opened last.
   PacketNumber window_reply_ = 0;  // The number of the reply that carried the current window.
   PacketNumber addresses_reply_ = 0;
+  // A path may have reflected the Hello. This endpoint's own addresses would then keep the session alive for good.
+  bool is_with_itself_ = false;
   std::vector<std::byte> last_request_;  // It is kept only if there may be another rail to repeat it on.
   Time last_request_sent_ = Time::min();
   uint32_t overflows_ = 0;

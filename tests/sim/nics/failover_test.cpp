@@ -231,6 +231,22 @@ TEST(AddressList, HoldsOnlyOtherHostsAtTheDialledPort) {
   EXPECT_THAT(decode_addresses(bytes, 7000), ElementsAre(first));
 }
 
+TEST(Nics, KeepNoSessionThatAPathHasReflected) {
+  NicRig rig;
+  NicRig::Node& from = rig.add_node(NicRig::Nics(2));
+  NicRig::Node& to = rig.add_node(NicRig::Nics(2));
+  const Time end = rig.now() + 300ms;
+  rig.filter = [&](sim::Datagram packet) {
+    if (packet.to != to.nics[0] || rig.now() > end) return true;
+    const sim::HostId source = std::exchange(packet.from, packet.to);
+    rig.redirect(packet, source);
+    return false;
+  };
+  const NicRig::Transfer& transfer = rig.transfer(from, to, {}, 10ms);
+  rig.run_for(3s);
+  EXPECT_GT(transfer.received, Bytes());
+}
+
 TEST(Nics, KeepNoSessionWithAnEndpointThatHellosWereReplayedTo) {
   NicRig rig;
   NicRig::Node& from = rig.add_node(NicRig::Nics(2));

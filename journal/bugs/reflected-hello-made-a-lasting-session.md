@@ -1,0 +1,29 @@
+# A reflected Hello made a lasting session
+
+## Found by
+
+The fuzzer of packets.
+
+## How it showed
+
+A path sent a sender's packets back to it for a second. The sender had several NICs, and its stream never opened after that.
+
+## Cause
+
+The endpoint welcomed its own Hello, and took its own list of addresses for the peer's. Rails to those kept the session alive without the path.
+
+## Fix
+
+A flow takes no list of addresses from its own endpoint. A session that a path relays to a third endpoint with the key can still learn that one's addresses, which was not tried.
+
+## Cost
+
+None.
+
+## Test
+
+`Nics.KeepNoSessionThatAPathHasReflected`.
+
+## Tried and failed
+
+Nothing.
