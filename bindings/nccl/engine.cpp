@@ -108,6 +108,10 @@ void Engine::wait_while(const std::function<bool()>& condition) {
   });
 }
 
+void Engine::on_exit() {
+  with_transport([this](Transport&) { std::ranges::for_each(connections_, &Connection::on_exit); });
+}
+
 void Engine::drain() {
   wait_while([this] { return std::ranges::any_of(connections_, &Connection::is_lingering); });
 }

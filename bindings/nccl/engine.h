@@ -46,6 +46,8 @@ class Engine {
   void poll(Request& tested);
   /// Serves the transport until `condition` no longer holds, or the endpoint has failed.
   void wait_while(const std::function<bool()>& condition);
+  /// See Connection::on_exit().
+  void on_exit();
   /// Waits until no connection is lingering.
   void drain();
 

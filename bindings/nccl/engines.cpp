@@ -71,6 +71,7 @@ void Engines::drain() {
   std::unique_lock lock(mutex_);
   std::vector<std::reference_wrapper<Engine>> started(engines_.begin(), engines_.end());
   lock.unlock();
+  for (Engine& engine : started) despite_exceptions([&] { engine.on_exit(); });
   for (Engine& engine : started) engine.drain();
 }
 

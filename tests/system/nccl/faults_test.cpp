@@ -411,7 +411,8 @@ TEST_F(Faults, AReceiveAwaitsItsReceiptAndItsSendOutlastsTheReceiver) {
     ASSERT_TRUE(eventually([] { return std::stoi(output_of("ss -Htno state established | grep -c keepalive")) >= 2; }));
     drop_packets(fmt::format("udp sport {}", Handle::read(&handle).listener.port));
     std::array<std::byte, 100> bytes{};
-    void *received = net.isend(sender, bytes), *unreceived = net.isend(sender, bytes);
+    std::vector<std::byte> too_much_to_hold(5 << 20);
+    void *received = net.isend(sender, bytes), *unreceived = net.isend(sender, too_much_to_hold);
     std::this_thread::sleep_for(1s);
     ASSERT_EQ(waitpid(other.process(), nullptr, WNOHANG), 0);
     shell("nft flush ruleset");
