@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "nccl/nccl_net.h"
+#include "sockets/nccl_interfaces.h"
 #include "sockets/route.h"
-#include "taketurns/environment.h"
 #include "taketurns/key.h"
 
 namespace taketurns::nccl {
@@ -15,18 +15,21 @@ namespace taketurns::nccl {
 struct Device {
   std::string name;
   std::string pci_path;  ///< Empty for a virtual interface.
-  Address address;
   Rate rate;
 };
 
 struct Config : JobSettings {
-  /// Throws Error(invalid_argument), which names the variable.
-  static Config from_environment();
+  /// Throws Error(invalid_argument), which names the variable. The `earlier` interfaces stay chosen while their
+  /// variables are the same, whatever has become of their links.
+  static Config from_environment(const Config& earlier);
+  /// Chooses the interfaces again, with their present addresses, unless their variables have changed.
+  void refresh_interfaces();
   /// A communicator's traffic class overrides the environment's DSCP.
   void apply(const CommunicatorConfig& communicator);
 
   std::vector<Device> devices;
-  std::string interfaces;  ///< As in EndpointOptions. Whichever device NCCL chooses, its connection uses them all.
+  InterfaceChoice chosen;                ///< Whichever device NCCL names, its connection uses all of these.
+  std::array<std::string, 3> chosen_by;  ///< The variables' values.
   UserKey user_key;
   /// It means the same as in EndpointOptions.
   int local_processes = 1;

@@ -1,36 +1,63 @@
 #include "nccl/detector.h"
 
+#include "base/wildcard.h"
 #include "nccl/log.h"
 
 namespace taketurns::nccl {
+namespace {
 
 using Access = SharedReactor::Access;
+
+// Linux sends a host about one ICMP error a second, which all the ranks there share.
+constexpr Duration kRefusalLife = std::chrono::seconds(10);
+
+std::vector<NicStatistics> nics_of(SharedReactor& shard) {
+  std::vector<NicStatistics> nics;
+  shard.change(Access::read, [&](Access& access) { nics = access.transport().begin_statistics().nics; });
+  return nics;
+}
+
+}  // namespace
 
 // The job runs without a witness too, and a death then shows as a silence. All peers are probed, so it need not call
 // back.
 Detector::Detector(const Config& config, const Key& key, SharedReactor& home)
     : config_(config), home_(home), address_(home.address()) {
-  std::vector<NicStatistics> nics;
-  home_.change(Access::read, [&](Access& access) { nics = access.transport().statistics().nics; });
-  AddressList others;
-  for (const NicStatistics& nic : nics) {
-    if (nic.address && nic.address != address_ && nic.state == NicState::up) others.push_back({0, *nic.address});
-  }
+  has_several_nics_ = !nics_of(home_).empty();
   std::unique_ptr<Witness> witness;
   try {
     if (config_.trust_closed_ports)
       witness = make_witness(
-          nics.empty() ? address_ : Address().with_port(address_.port), config_.settings.ports, [] {}, key);
+          has_several_nics_ ? Address().with_port(address_.port) : address_, config_.settings.ports, [] {}, key);
   } catch (const Error& error) {
     log(LogLevel::warn, fmt::format("a death will show only after TAKETURNS_SILENCE: {}", error.what()).c_str());
   }
-  Witness::Card card;
-  std::memcpy(&card.id, random_token().data(), sizeof card.id);
-  card.id |= 1;
-  if (witness) card = witness->card();
-  identity_ = Identity::of_this_process(address_, others, card);
-  home_.change(Access::change,
-               [&](Access& access) { monitor_.emplace(access.transport(), card.id).set_witness(std::move(witness)); });
+  std::memcpy(&card_.id, random_token().data(), sizeof card_.id);
+  card_.id |= 1;
+  if (witness) card_ = witness->card();
+  home_.change(Access::change, [&](Access& access) {
+    monitor_.emplace(access.transport(), card_.id).set_witness(std::move(witness));
+    home_.on_refusal([this](const Address& peer) {
+      for (const auto& [fate, subscription] : subscriptions_) {
+        if (fate->target.host == peer) fate->last_refusal = std::chrono::steady_clock::now();
+      }
+    });
+  });
+}
+
+// The first address names the peer's flows, so it stays the same while it works.
+Identity Detector::identity() const {
+  std::vector<NicStatistics> nics = has_several_nics_ ? nics_of(home_) : std::vector<NicStatistics>();
+  std::erase_if(
+      nics, [this](const NicStatistics& nic) { return !nic.address || (nic.name == "lo" && nic.address != address_); });
+  std::ranges::stable_sort(nics, {}, [this](const NicStatistics& nic) {
+    return std::tuple(nic.state, nic.address != address_, is_link_local(*nic.address));
+  });
+  std::vector<Address> addresses;
+  addresses.reserve(nics.size());
+  for (const NicStatistics& nic : nics) addresses.push_back(*nic.address);
+  if (addresses.empty()) addresses.push_back(address_);
+  return Identity::of_this_process(addresses, card_);
 }
 
 void Detector::stop() {
@@ -42,8 +69,8 @@ void Detector::stop() {
 
 std::shared_ptr<PeerFate> Detector::follow(const Identity& peer, const Key& peers_key, bool probes) {
   auto fate = std::make_shared<PeerFate>();
-  fate->card = peer.card();
-  const PeerRoute route{.address = peer.address(address_), .key = peers_key, .is_dialled = probes};
+  fate->target = {peer.card(), peer.address(address_), peers_key};
+  const PeerRoute route{.address = fate->target.host, .key = peers_key, .is_dialled = probes};
   home_.post([this, fate, peer, route] {
     if (!is_stopped_) subscribe(fate, peer, route);
   });
@@ -74,7 +101,14 @@ void Detector::subscribe(const std::shared_ptr<PeerFate>& fate, const Identity& 
 }
 
 bool Detector::is_connecting(const PeerFate& fate) const {
-  return witness() != nullptr && (!fate.is_followed || witness()->sight_of(fate.card) == Witness::Sight::connecting);
+  return witness() != nullptr &&
+         (!fate.is_followed || witness()->sight_of(fate.target.card) == Witness::Sight::connecting);
+}
+
+bool Detector::seems_closed(const PeerFate& fate) const {
+  if (witness() == nullptr || fate.last_refusal.load() + kRefusalLife < std::chrono::steady_clock::now()) return false;
+  witness()->watch(fate.target);
+  return witness()->is_refused_outright(fate.target.card);
 }
 
 void Detector::forget(const std::shared_ptr<PeerFate>& fate, bool has_left) {

@@ -11,10 +11,11 @@ namespace taketurns::nccl {
 
 /// What the detector has found out about a peer.
 struct PeerFate {
-  Witness::Card card;
+  Witness::Target target;
   std::atomic<bool> is_followed = false;  ///< Until then, the witness has not begun to dial it.
   std::atomic<PeerState> state = PeerState::alive;
   std::atomic<bool> is_unreachable = false;
+  std::atomic<Time> last_refusal = Time::min();  ///< When ICMP last said that its UDP port is closed.
 };
 
 /// The one failure detector of all the shards. Its monitor lives on the home, to which the calls about a peer are only
@@ -27,7 +28,8 @@ class Detector {
   Detector(const Detector&) = delete;
   void stop();
 
-  const Identity& identity() const { return identity_; }
+  /// It has the NICs that work now first. This takes the home's lock, so the caller must hold no shard's.
+  Identity identity() const;
   /// Null if deaths are to show only as silence.
   Witness* witness() const { return monitor_->witness(); }
 
@@ -36,6 +38,9 @@ class Detector {
   std::shared_ptr<PeerFate> follow(const Identity& peer, const Key& peers_key, bool probes);
   /// Whether the witness may be about to reach the peer.
   bool is_connecting(const PeerFate& fate) const;
+  /// Whether the peer has never been reached, and its host answers UDP and TCP as it would for closed ports. A firewall
+  /// can do the same, so this is no news for others. Asking keeps the answer fresh.
+  bool seems_closed(const PeerFate& fate) const;
   /// If the peer `has_left` in order, nobody takes its silence for a loss.
   void forget(const std::shared_ptr<PeerFate>& fate, bool has_left);
 
@@ -45,7 +50,8 @@ class Detector {
   const Config& config_;
   SharedReactor& home_;
   const Address address_;
-  Identity identity_;
+  Witness::Card card_;
+  bool has_several_nics_ = false;
   // The rest belongs to the home.
   bool is_stopped_ = false;
   std::optional<PeerMonitor> monitor_;

@@ -131,8 +131,14 @@ std::shared_ptr<PeerWatch> Engine::watch_for(const Introduction& sender) {
   return watches_.emplace(sender.watch, std::make_shared<PeerWatch>(*this, sender))->second;
 }
 
+std::optional<Address> Engine::warning_on(uint64_t topic) const {
+  const auto warning = warnings_.find(topic);
+  return warning != warnings_.end() ? std::optional(warning->second) : std::nullopt;
+}
+
 void Engine::check() {
   transport_->call_at(transport_->now() + kCheckInterval, [this] { check(); });
+  if (const Witness* witness = detector_.witness()) warnings_ = witness->warnings();
   std::erase_if(watches_, [](const auto& entry) {
     const std::shared_ptr<PeerWatch>& watch = entry.second;
     const bool in_use = watch.use_count() > 1;

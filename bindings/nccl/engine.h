@@ -56,6 +56,8 @@ class Engine {
   /// Connections to one shard that open together share a watch, whose other end their receivers share.
   std::shared_ptr<PeerWatch> watch_for(const Handle& handle);
   std::shared_ptr<PeerWatch> watch_for(const Introduction& sender);
+  /// The host that has warned the witness on this topic, as of the last check.
+  std::optional<Address> warning_on(uint64_t topic) const;
   /// Keeps the connection, and calls its check() every kCheckInterval, until it is over.
   void add(std::shared_ptr<Connection> connection) { connections_.insert(std::move(connection)); }
   void remove(const std::shared_ptr<Connection>& connection) { connections_.erase(connection); }
@@ -85,6 +87,7 @@ class Engine {
   std::vector<Request*> submitting_;
   Core* transport_ = nullptr;
   std::set<std::shared_ptr<Connection>> connections_;
+  std::map<uint64_t, Address> warnings_;
   // By the peer's shard for a sender, and by their own token for a receiver. The newest comes last.
   std::multimap<Token, std::shared_ptr<PeerWatch>> watches_;
 };

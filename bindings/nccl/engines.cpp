@@ -22,13 +22,13 @@ int shards_for(const EndpointOptions& options) {
 }
 
 Shards open_shards(const Config& config, const KeyNonce& nonce) {
-  const EndpointOptions options{.listen = config.devices.front().address,
+  const EndpointOptions options{.listen = config.chosen.interfaces.front().address,
                                 .key = nonce.key_under(config.user_key.key),
                                 .settings = config.settings,
                                 .lanes = config.lanes,
                                 .local_processes = config.local_processes,
                                 .log = {log_event},
-                                .interfaces = config.interfaces};
+                                .interfaces = config.chosen.list};
   return Shards(options, config.shards > 0 ? config.shards : shards_for(options));
 }
 
@@ -39,7 +39,7 @@ Engines::Engines(const Config& config) : config_(config), shards_(open_shards(co
   detector_.emplace(config_, nonce_.key_under(config_.user_key.key), home);
   const int lanes = home.change(SharedReactor::Access::read, [](auto& access) { return access.transport().lanes(); });
   log(LogLevel::info, fmt::format("listening at {} on {}, with up to {} shards of {} lanes", to_string(home.address()),
-                                  config.interfaces, shards_.count(), lanes)
+                                  config.chosen.list, shards_.count(), lanes)
                           .c_str());
   for (const std::string& warning : shards_.statistics().warnings) log(LogLevel::info, warning.c_str());
 }

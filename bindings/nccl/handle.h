@@ -10,12 +10,12 @@
 
 #include "base/constant_time.h"
 #include "nccl/nccl_net.h"
+#include "nccl/packed_hosts.h"
 #include "peers/witness.h"
 #include "taketurns/address.h"
 #include "taketurns/error.h"
 #include "taketurns/key.h"
 #include "taketurns/stream.h"
-#include "wire/address_list.h"
 #include "wire/packet.h"
 
 namespace taketurns::nccl {
@@ -33,18 +33,20 @@ inline std::string stream_name(const Token& token) { return fmt::format("nccl/{:
 
 /// Which process is at one end of a connection. NCCL does not tell a plugin its ranks.
 struct Identity {
-  using Word = std::array<uint8_t, 8>;             // A handle has no room for alignment.
-  static constexpr size_t kRoomForAddresses = 20;  // That is four of IPv4, or one of IPv6.
+  using Word = std::array<uint8_t, 8>;  // A handle has no room for alignment.
+  static constexpr size_t kLeastRoomForName = 11;
 
   /// Without a witness, the card has a port of zero and an id that is still random.
-  static Identity of_this_process(const Address& listening, const AddressList& others, const Witness::Card& card) {
+  static Identity of_this_process(std::span<const Address> addresses, const Witness::Card& card) {
+    const Address& listening = addresses.front();
     Identity own{.host = listening.host,
                  .port = listening.port,
                  .witness_port = static_cast<uint16_t>(card.port),
                  .process = static_cast<uint32_t>(getpid()),
                  .endpoint = std::bit_cast<Word>(card.id)};
     gethostname(own.host_name.data(), own.host_name.size());  // A longer name is cut short.
-    const std::vector<std::byte> list = encode_addresses(others, kRoomForAddresses);
+    std::vector<std::byte> list(own.host_name.size() - kLeastRoomForName - 1);
+    list.resize(pack_hosts(listening, addresses.subspan(1), list));
     if (list.empty()) return own;
     const size_t length = std::min(own.name().size(), own.host_name.size() - list.size() - 1);
     std::fill(own.host_name.begin() + length, own.host_name.end(), 0);
@@ -66,7 +68,7 @@ struct Identity {
   std::string addresses(const Address& own) const {
     std::string text = to_string(address(own));
     const ByteSpan rest = std::as_bytes(std::span(host_name)).subspan(std::min(name().size() + 1, host_name.size()));
-    for (const NicAddress& other : decode_addresses(rest, port)) text += ',' + to_string(other.address);
+    for (const Address& other : unpack_hosts({host, port}, rest)) text += ',' + to_string(other);
     return text;
   }
 
@@ -78,7 +80,7 @@ struct Identity {
   std::array<uint8_t, 16> host{};
   uint16_t port = 0;
   uint16_t witness_port = 0;
-  std::array<char, 32> host_name{};  ///< After its final zero come the addresses of further NICs.
+  std::array<char, 40> host_name{};  ///< After its final zero come the addresses of further NICs.
   uint32_t process = 0;
   Word endpoint{};  ///< Tells the endpoint from an earlier one at its address.
 };

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr Duration kSilenceBeforeWarning = 1500ms;
 // NCCL opens a communicator's connections to a peer together, so they still share one watch or a few.
 constexpr Duration kMaxSharingTime = 1s;
+// A firewall that is being reloaded may look like closed ports for a moment.
+constexpr Duration kTimeToBelieveClosedPorts = 3s;
 
 }  // namespace
 
@@ -85,6 +87,11 @@ void PeerWatch::look_for_cause() {
   if (fate_->state == PeerState::replaced) return give_up({ErrorCode::peer_restarted, "it has restarted"});
   if (fate_->state == PeerState::ended)
     return give_up({ErrorCode::peer_silent, "it is dead or cut off: it is silent, and its port is closed"});
+  const bool seems_closed = !has_answered_ && engine_.detector().seems_closed(*fate_);
+  closed_for_ = seems_closed && fate_->state != PeerState::alive ? closed_for_ + kCheckInterval : Duration{};
+  if (closed_for_ + PeerMonitor::kSilentAfter >= kTimeToBelieveClosedPorts)
+    return give_up(
+        {ErrorCode::peer_silent, "its ports are closed: it has ended, or a firewall rejects all its traffic"});
   if (fate_->is_unreachable) return give_up(silent_for(engine_.config().silence, has_answered_));
   if (stream().state() != StreamState::failed) return;
   engine_.detector().forget(fate_, true);
@@ -100,8 +107,8 @@ void PeerWatch::give_up(const Error& error) {
 Error silent_for(Duration limit, bool has_answered) {
   return {ErrorCode::peer_silent,
           has_answered ? fmt::format("it is dead or cut off: it has been silent for {}", to_string(limit))
-                       : fmt::format("it has not answered in {}. A firewall may block UDP, or NCCL_SOCKET_IFNAME may "
-                                     "name the wrong interface",
+                       : fmt::format("it has not answered in {}. It may be dead, a firewall may block UDP, or "
+                                     "NCCL_SOCKET_IFNAME may name the wrong interface",
                                      to_string(limit))};
 }
 

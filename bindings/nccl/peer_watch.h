@@ -67,6 +67,7 @@ class PeerWatch {
   std::map<Token, std::function<void(uint64_t)>> subscribers_;
   std::shared_ptr<PeerFate> fate_;
   Duration silence_{};
+  Duration closed_for_{};
   bool has_answered_ = false;
   bool has_warned_ = false;
   std::optional<Error> verdict_;

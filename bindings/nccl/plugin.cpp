@@ -72,7 +72,8 @@ void* Plugin::init(const std::optional<CommunicatorConfig>& config) {
   const bool is_in_use = !contexts_.empty() || version_8_environment_ == environment ||
                          std::ranges::any_of(engines_, [](const auto& each) { return !each.second.engine.expired(); });
   if (!is_in_use) {
-    config_ = Config::from_environment();
+    config_ = Config::from_environment(config_);
+    offered_devices_ = std::max(offered_devices_, std::ssize(config_.devices));
     for (const auto& [key, slot] : std::exchange(engines_, {})) slot.closed.wait();
     version_8_environment_.reset();
   }
@@ -107,8 +108,9 @@ int Plugin::device_count() {
   return static_cast<int>(config_.devices.size());
 }
 
+// NCCL may count the devices only once for as long as the plugin is loaded, so a number stays valid.
 const Device& Plugin::device_at(int index) const {
-  if (index >= 0 && index < std::ssize(config_.devices)) return config_.devices[index];
+  if (index >= 0 && index < offered_devices_) return config_.devices[index % config_.devices.size()];
   throw Error(ErrorCode::invalid_argument, fmt::format("there is no device {}", index));
 }
 
@@ -141,6 +143,7 @@ std::shared_ptr<Engines> Plugin::engines_for(void* context, int device) {
     if (std::shared_ptr<Engines> engine = known->second.engine.lock()) return engine;
     known->second.closed.wait();
   }
+  config.refresh_interfaces();
   const auto closing = std::make_shared<std::promise<void>>();
   std::shared_ptr<Engines> engine(new Engines(config), [closing](Engines* unused) {
     delete unused;

@@ -74,6 +74,7 @@ class Plugin {
   HomeProcess home_;
   std::mutex mutex_;
   Config config_;
+  ptrdiff_t offered_devices_ = 0;  // The most that there have been.
   std::map<EngineKey, EngineSlot> engines_;
   std::map<void*, Listener> listeners_;
   std::map<std::pair<void*, Token>, std::unique_ptr<Comm>> connecting_;  // By context and stream.

@@ -101,6 +101,12 @@ class TcpWitness : public Witness {
     return peer != peers_.end() ? peer->second.sight() : Sight::none;
   }
 
+  bool is_refused_outright(const Card& card) const override {
+    const std::lock_guard lock(mutex_);
+    const auto peer = peers_.find(card.id);
+    return peer != peers_.end() && peer->second.was_reset && !peer->second.host;
+  }
+
   void acquit(const Target& target) override {
     const std::lock_guard lock(mutex_);
     const auto peer = peers_.find(target.card.id);
@@ -127,6 +133,24 @@ class TcpWitness : public Witness {
       if (connection.peer == card.id && connection.stage == Stage::established) write(connection, topic);
     }
     wake();
+  }
+
+  std::map<uint64_t, Address> warnings() const override {
+    const std::lock_guard lock(mutex_);
+    std::map<uint64_t, Address> all;
+    const auto add = [&](ByteSpan bytes, const Peer& peer) {
+      for (uint64_t topic = 0; bytes.size() >= sizeof topic; bytes = bytes.subspan(sizeof topic)) {
+        std::memcpy(&topic, bytes.data(), sizeof topic);
+        all.emplace(topic, peer.host.value_or(Address()));
+      }
+    };
+    for (const Connection& each : connections_) {
+      if (each.stage == Stage::established && !each.received.empty()) add(each.received, peers_.at(each.peer));
+    }
+    for (const auto& [id, peer] : peers_) {
+      if (peer.end) add(peer.end->warnings, peer);
+    }
+    return all;
   }
 
   bool has_ended_without_warning(const Card& card, uint64_t topic) const override {
@@ -163,7 +187,9 @@ class TcpWitness : public Witness {
   struct Peer {
     int connections = 0;  // Those that are established,
     int signed_connections = 0;
-    int dials = 0;  // and those that are not yet, apart from rails.
+    int dials = 0;                // and those that are not yet, apart from rails.
+    std::optional<Address> host;  // That of the latest connection.
+    bool was_reset = false;       // That is how the last plain dial failed.
     std::optional<End> end;
     bool has_rails = false;  // Some of its connections may outlast it, because their NIC is dead.
     std::optional<Time> connecting_until;
@@ -269,6 +295,7 @@ class TcpWitness : public Witness {
 
   void stop_connecting(Peer& peer, int error) {
     peer.connecting_until.reset();
+    peer.was_reset = false;
     has_changed_ = true;
     if (peer.end && peer.end->sight == Sight::closed)
       peer.end->sight = error == ECONNREFUSED && peer.end->is_proxied ? Sight::refused : Sight::ended;
@@ -400,7 +427,9 @@ class TcpWitness : public Witness {
       int error = 0;
       socklen_t size = sizeof error;
       ::getsockopt(connection.socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+      const bool was_reset = error == ECONNREFUSED && connection.is_dial() && !has_icmp_error(connection.socket);
       fail(connection, error);
+      if (was_reset) peers_[connection.peer].was_reset = true;
       return false;
     }
     const WitnessHandshake::Path path{local_address(connection.socket.get()), *peer,
@@ -461,6 +490,7 @@ class TcpWitness : public Witness {
     connection.peer = id;
     connection.need = opening.need;
     count(connection, 1);
+    peer.host = peer_address(connection.socket).value_or(Address());
     peer.has_rails |= connection.need == Need::rail;
     if (!peer.has_signed_end()) peer.end.reset();
     peer.plain_dial.reset();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -56,6 +57,8 @@ class Witness {
   /// Keeps a further connection on each of these rails, as far as there is room. The end of any is the peer's.
   virtual void watch_rails(const Target& /*peer*/, const std::vector<NamedRail>& /*rails*/) {}
   virtual Sight sight_of(const Card& peer) const = 0;
+  /// Whether there has never been a connection, and the last dial was answered with a reset, as at a closed port.
+  virtual bool is_refused_outright(const Card& /*peer*/) const { return false; }
   /// Dials a peer whose sight is `closed`, unless that is under way.
   virtual void recheck(const Target& peer) = 0;
   /// The peer has been heard well after its connection ended. Forgets that end, and connects again.
@@ -67,6 +70,8 @@ class Witness {
   /// Writes a warning on each connection with the peer, and on all later ones, so that the peer cannot see one of them
   /// end without it.
   virtual void warn(const Card& peer, uint64_t topic) = 0;
+  /// The topics on which this process has been warned, each with the host that did so.
+  virtual std::map<uint64_t, Address> warnings() const { return {}; }
   /// Whether a signed connection has ended that proves that the peer never warned this process on the topic.
   virtual bool has_ended_without_warning(const Card& peer, uint64_t topic) const = 0;
 

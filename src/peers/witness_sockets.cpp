@@ -171,6 +171,11 @@ std::optional<Address> peer_address(const Descriptor& socket) {
   return to_address(peer.get());
 }
 
+bool has_icmp_error(const Descriptor& socket) {
+  msghdr message{};
+  return ::recvmsg(socket.get(), &message, MSG_ERRQUEUE) >= 0;
+}
+
 uint32_t tcp_clock(const Descriptor& socket) {
   uint32_t time = 0;
   socklen_t size = sizeof time;

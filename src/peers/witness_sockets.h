@@ -50,6 +50,8 @@ class WitnessSockets {
 void close_in_order(const Descriptor& socket, bool is_orderly);
 /// Returns nothing unless the socket is connected.
 std::optional<Address> peer_address(const Descriptor& socket);
+/// Whether a failed dial was answered by ICMP.
+bool has_icmp_error(const Descriptor& socket);
 uint32_t tcp_clock(const Descriptor& socket);
 /// The headers of the dial that an accepted socket came from. Only the first call gets them.
 std::vector<std::byte> take_syn(const Descriptor& socket);

@@ -1,19 +1,17 @@
 // Chooses interfaces as NCCL's own sockets do.
+#include "sockets/nccl_interfaces.h"
+
 #include <arpa/inet.h>
 #include <fmt/format.h>
-#include <ifaddrs.h>
 #include <net/if.h>
 
 #include <algorithm>
 #include <filesystem>
-#include <memory>
 
 #include "base/text.h"
 #include "base/variables.h"
 #include "os/descriptor.h"
-#include "sockets/route.h"
-#include "sockets/socket_address.h"
-#include "taketurns/environment.h"
+#include "sockets/host_interfaces.h"
 
 namespace taketurns {
 namespace {
@@ -43,62 +41,73 @@ class NameList {
 };
 
 /// How likely other hosts are to reach an address. The best comes first.
-enum class Reach : uint8_t { network, containers, link, host };
+enum class Scope : uint8_t { network, containers, link, host };
 
 struct Candidate : HostInterface {
-  Reach reach;
+  Scope scope;
+  bool is_running;
 };
 
 /// This only asks the routing table, about an address that is reserved for documentation.
-bool has_default_route(const ifaddrs& entry, const Address& own) {
+bool has_default_route(InterfaceIndex interface, const Address& own) {
   const Address anywhere = Address::resolve(own.is_ipv4() ? "203.0.113.1:9" : "[2001:db8:ffff::1]:9");
-  return egress_interface(anywhere, Address()) == if_nametoindex(entry.ifa_name);
+  return egress_interface(anywhere, Address()) == interface;
 }
 
 // Kubernetes gives pods' links and its tunnels a link-local address or one with no subnet, or puts them on a bridge.
 // The NIC of a cloud machine or of a pod may have no subnet either, but it is a device or has the default route.
-Reach reach_of(const ifaddrs& entry, const Address& address) {
-  if ((entry.ifa_flags & IFF_LOOPBACK) != 0) return Reach::host;
+Scope scope_of(const ListedInterface& interface, const ListedInterface::Subnet& subnet) {
+  constexpr InterfaceIndex kLoopback = 1;
+  const Address& address = subnet.address;
+  if (interface.index == kLoopback) return Scope::host;
   if (address.zone != 0 || (address.is_ipv4() && address.host[12] == 169 && address.host[13] == 254))
-    return Reach::link;
-  if (NameList("cni,cbr,kube-,weave,antrea-,ovn-k8s,podman").allows(entry.ifa_name)) return Reach::containers;
-  const bool has_subnet = entry.ifa_netmask == nullptr || to_address(entry.ifa_netmask).host.back() != UINT8_MAX;
+    return Scope::link;
+  if (NameList("cni,cbr,kube-,weave,antrea-,ovn-k8s,podman").allows(interface.name)) return Scope::containers;
+  const bool has_subnet = subnet.prefix_length < 8 * std::ssize(address.host);
   std::error_code unknown;
-  const bool is_device = std::filesystem::exists(fmt::format("/sys/class/net/{}/device", entry.ifa_name), unknown);
-  return has_subnet || is_device || has_default_route(entry, address) ? Reach::network : Reach::containers;
+  const bool is_device = std::filesystem::exists(fmt::format("/sys/class/net/{}/device", interface.name), unknown);
+  return has_subnet || is_device || has_default_route(interface.index, address) ? Scope::network : Scope::containers;
 }
 
-/// Each running interface, with its best address of a family that NCCL_SOCKET_FAMILY allows.
-std::vector<Candidate> running_interfaces(std::string_view only_family, bool or_down = false) {
-  ifaddrs* first = nullptr;
-  checked(getifaddrs(&first), "getifaddrs");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
-  const auto order = [](const Candidate& each) {
-    return std::tuple(each.reach == Reach::link, !each.address.is_ipv4(), each.reach);
-  };
-  std::vector<Candidate> running;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const int family = entry->ifa_addr != nullptr ? entry->ifa_addr->sa_family : AF_UNSPEC;
-    const bool is_allowed =
-        (family == AF_INET && only_family != "AF_INET6") || (family == AF_INET6 && only_family != "AF_INET");
-    if (!is_allowed || ((entry->ifa_flags & IFF_RUNNING) == 0 && !or_down)) continue;
-    const Address address = to_address(entry->ifa_addr);
-    const Candidate found{{entry->ifa_name, address}, reach_of(*entry, address)};
-    if (const auto known = std::ranges::find(running, found.name, &Candidate::name); known == running.end()) {
-      running.push_back(found);
-    } else if (order(found) < order(*known)) {
-      *known = found;
-    }
+/// Each interface with its best address of a family that NCCL_SOCKET_FAMILY allows, the running ones first. One of
+/// `earlier` that has no such address now, or only a link-local one, keeps the address that it had.
+std::vector<Candidate> all_interfaces(const std::vector<HostInterface>& earlier) {
+  std::optional<std::vector<ListedInterface>> listed = list_interfaces();
+  checked(listed ? 0 : -1, "cannot list the network interfaces");
+  for (const auto& [name, address] : earlier) {
+    auto known = std::ranges::find(*listed, name, &ListedInterface::name);
+    if (known == listed->end()) known = listed->insert(known, {.name = name});
+    const auto replaces_it = [is_ipv4 = address.is_ipv4()](const ListedInterface::Subnet& each) {
+      return each.address.is_ipv4() == is_ipv4 && each.address.zone == 0;
+    };
+    if (std::ranges::none_of(known->subnets, replaces_it)) known->subnets.push_back({address});
   }
-  return running;
+  const std::string_view only_family = variable("NCCL_SOCKET_FAMILY");
+  const auto order = [](const Candidate& each) {
+    return std::tuple(each.scope == Scope::link, !each.address.is_ipv4(), each.scope);
+  };
+  std::vector<Candidate> all;
+  for (const ListedInterface& interface : *listed) {
+    std::optional<Candidate> best;
+    for (const ListedInterface::Subnet& subnet : interface.subnets) {
+      if (only_family == (subnet.address.is_ipv4() ? "AF_INET6" : "AF_INET")) continue;
+      const bool is_present = subnet.prefix_length != 0;
+      const Candidate found{
+          {interface.name, subnet.address}, scope_of(interface, subnet), interface.has_carrier && is_present};
+      if (!best || order(found) < order(*best)) best = found;
+    }
+    if (best) all.push_back(*best);
+  }
+  std::stable_partition(all.begin(), all.end(), std::mem_fn(&Candidate::is_running));
+  return all;
 }
 
 std::vector<HostInterface> choose(std::vector<Candidate> candidates, const NameList& list) {
   std::erase_if(candidates, [&](const Candidate& each) { return !list.allows(each.name); });
-  const auto best = std::ranges::min_element(candidates, {}, &Candidate::reach);
+  const auto best = std::ranges::min_element(candidates, {}, &Candidate::scope);
   std::vector<HostInterface> chosen;
   for (const Candidate& each : candidates) {
-    if (each.reach == best->reach || list.names_in_full(each.name)) chosen.push_back({each.name, each.address});
+    if (each.scope == best->scope || list.names_in_full(each.name)) chosen.push_back({each.name, each.address});
   }
   return chosen;
 }
@@ -120,12 +129,9 @@ std::optional<HostInterface> interface_with(const std::string& text) {
   return HostInterface{name.data(), address};
 }
 
-}  // namespace
-
-std::vector<HostInterface> nccl_interfaces() {
+std::vector<HostInterface> choose_as_nccl(const std::vector<Candidate>& running) {
   const std::string_view family = variable("NCCL_SOCKET_FAMILY");
   const std::string_view stated = variable("NCCL_SOCKET_IFNAME");
-  const std::vector<Candidate> running = running_interfaces(family);
   std::vector<std::string_view> lists{"ib", "^docker,lo,virbr", "docker", "lo", "virbr"};
   if (stated.size() > 1) lists = {stated};
   for (const std::string_view list : lists) {
@@ -138,11 +144,9 @@ std::vector<HostInterface> nccl_interfaces() {
                                             stated, names_of(running)));
 }
 
-std::string nccl_interface_list() {
-  std::vector<HostInterface> all = nccl_interfaces();
+std::string list_of(std::vector<HostInterface> all, const std::vector<Candidate>& up_or_down) {
   if (const std::string_view stated = variable("NCCL_SOCKET_IFNAME"); stated.size() > 1)
-    std::ranges::move(choose(running_interfaces(variable("NCCL_SOCKET_FAMILY"), true), NameList(stated)),
-                      std::back_inserter(all));
+    std::ranges::move(choose(up_or_down, NameList(stated)), std::back_inserter(all));
   std::vector<std::string_view> names;
   for (const HostInterface& each : all) {
     if (names.size() < kMaxNics && std::ranges::count(names, each.name) == 0) names.push_back(each.name);
@@ -150,8 +154,7 @@ std::string nccl_interface_list() {
   return fmt::to_string(fmt::join(names, ","));
 }
 
-std::vector<HostInterface> named_interfaces(std::string_view list) {
-  const std::vector<Candidate> running = running_interfaces(variable("NCCL_SOCKET_FAMILY"));
+std::vector<HostInterface> choose_named(const std::vector<Candidate>& running, std::string_view list) {
   std::vector<HostInterface> chosen;
   for (const std::string_view item : list_items(list)) {
     const auto named = std::ranges::find(running, item, &Candidate::name);
@@ -161,6 +164,31 @@ std::vector<HostInterface> named_interfaces(std::string_view list) {
   if (!chosen.empty()) return chosen;
   throw Error(ErrorCode::invalid_argument,
               fmt::format("no interface '{}' is up and has an address; there are {}", list, names_of(running)));
+}
+
+}  // namespace
+
+InterfaceChoice choose_interfaces(std::string_view named, const std::vector<HostInterface>& earlier) {
+  const std::vector<Candidate> all = all_interfaces(earlier);
+  std::vector<Candidate> usable = all;
+  std::erase_if(usable, [&](const Candidate& each) {
+    return !each.is_running && std::ranges::count(earlier, each.name, &HostInterface::name) == 0;
+  });
+  std::vector<HostInterface> chosen = named.empty() ? choose_as_nccl(usable) : choose_named(usable, named);
+  std::stable_partition(chosen.begin(), chosen.end(), [&](const HostInterface& each) {
+    const auto found = std::ranges::find(all, each.name, &Candidate::name);
+    return found == all.end() || found->is_running;
+  });
+  return {chosen, named.empty() ? list_of(chosen, all) : std::string(named)};
+}
+
+std::vector<HostInterface> nccl_interfaces() { return choose_interfaces({}, {}).interfaces; }
+
+std::string nccl_interface_list() { return choose_interfaces({}, {}).list; }
+
+std::vector<HostInterface> named_interfaces(std::string_view list) {
+  if (list.empty()) throw Error(ErrorCode::invalid_argument, "the list of interfaces is empty");
+  return choose_interfaces(list, {}).interfaces;
 }
 
 }  // namespace taketurns

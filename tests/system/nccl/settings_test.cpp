@@ -215,6 +215,20 @@ TEST_F(Settings, ABadValueIsRefusedByItsVariablesName) {
   }
 }
 
+TEST_F(Settings, ASilenceOfZeroIsRefusedAndATinyOneFailsNothing) {
+  set("TAKETURNS_SILENCE", "0s");
+  const NetError error = error_of([] { Net net(NCCL_PLUGIN); });
+  EXPECT_EQ(error.result, Result::invalid_usage);
+  EXPECT_THAT(error.what(), HasSubstr("TAKETURNS_SILENCE"));
+  set("TAKETURNS_SILENCE", "1ms");
+  const Net net(NCCL_PLUGIN);
+  Channels channels;
+  add_link(net, channels);
+  std::this_thread::sleep_for(200ms);
+  carry(channels, mixed_slices());
+  EXPECT_THAT(Net::log(), HasSubstr("TAKETURNS_SILENCE counts as 1s"));
+}
+
 TEST_F(Settings, AnotherTransportsHandleIsRefusedAtOnce) {
   const Net net(NCCL_PLUGIN);
   HandleBytes foreign{std::byte{AF_INET}};
