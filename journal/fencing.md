@@ -63,8 +63,10 @@ It also fails if the check of the lease, the proof of age, the refusal of a new 
 In each, the two ends have had the same packets at the same times and hold the same files as in the healthy run, so they must do the same. The third could be closed by making every new stream wait 3.25 s.
 In the fourth, only the receiver's name can tell, so a sender that has lost its lease [resolves it again](bugs/replaced-pair-served-each-other.md). That does not help while the name still lists the old receiver.
 
-A fact from outside would close all four. A launcher could tell each opening its own attempt number and its peer's latest, since a peer that loses its state is started again and can be told again.
-An earlier version of this page denied that. It is not built. Nothing at all stops a process that is frozen between `receive` and its effect, or a pause that a hypervisor hides from every clock.
+A fact from outside closes the first three. A launcher tells each opening its own attempt and its peer's latest, since a peer that loses its state is started again and can be told again.
+An earlier version of this page denied that. `EverySuccession` plays the same 71,232 histories again with attempts, and then excuses no class. The third class needed one more rule: an attempt above zero
+shows that there was a predecessor, so its successor waits out a lease even at an empty peer. Attempts cannot be the default, since a person who runs a program again has none, and the two ends' launchers may count differently.
+They do not close the fourth class, where neither end is told anything. Nothing at all stops a process that is frozen between `receive` and its effect, or a pause that a hypervisor hides from every clock.
 
 ## Successors that a peer has forgotten
 

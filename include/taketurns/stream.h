@@ -149,6 +149,10 @@ struct StreamOptions {
   /// another worker, or may have forgotten this end's successor. docs/promises.md lists the exceptions. Set this to go
   /// on without reopening the stream, if the application can rule out both by itself.
   bool accepts_new_peer = false;
+  /// How often the launcher has restarted or replaced this end's process, and the peer's. An end fails with
+  /// Error(fenced) at a peer that knows of a later attempt, even if that peer has lost its state.
+  uint32_t attempt = 0;
+  uint32_t peer_attempt = 0;
 };
 
 struct SenderOptions : StreamOptions {

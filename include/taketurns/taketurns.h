@@ -174,6 +174,8 @@ typedef struct taketurns_stream_options {
 
   bool accepts_new_peer;
   uint64_t uncommitted_limit;  ///< For senders.
+  uint32_t attempt;
+  uint32_t peer_attempt;
 } taketurns_stream_options;
 
 typedef struct taketurns_sender taketurns_sender;

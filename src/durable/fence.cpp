@@ -79,6 +79,8 @@ SavedHolder Fence::holder() const {
 }
 
 Fence::Verdict Fence::admit(const Credentials& peer, std::optional<Time> made_after, uint64_t floor) {
+  if (own_.attempt < peer.peer_attempt) return Verdict::past_attempt;
+  if (peer.attempt < own_.peer_attempt) return Verdict::peer_is_past_attempt;
   Verdict verdict = judge_own_lease(peer);
   if (verdict == Verdict::admitted) verdict = judge_peer(peer, made_after);
   if (verdict == Verdict::admitted) verdict = exchange_epochs(peer, floor);
@@ -199,12 +201,13 @@ Fence::Verdict Fence::exchange_epochs(const Credentials& peer, uint64_t floor) {
 void Fence::make_holder(const Credentials& peer) {
   if (std::exchange(own_.peer_incarnation, peer.incarnation) == peer.incarnation) return;
   own_.peer_identity = peer.identity;
+  own_.peer_attempt = peer.attempt;
   if (disk_ == nullptr) return;
   lease_.on_new_peer(peer.age);
   if (disregarded_lock_ != 0 && disregarded_lock_ != peer.lock)
     lease_expires_ = std::max(lease_expires_, opened_awake_ + kSuccessorsWait);
   const bool is_presumed = std::exchange(is_holder_presumed_, false);
-  const bool tells_of_holder = peer.has_moved && holder_.lock == 0;
+  const bool tells_of_holder = peer.may_have_rival && holder_.lock == 0;
   if (((is_presumed || tells_of_holder) && peer.epoch == 0) || (own_.peer_lock != 0 && own_.peer_lock != peer.lock)) {
     // If nobody has served or confirmed the holder since this end was opened, its lease has been running out.
     const Duration passed = tells_of_holder || (is_holder_recalled_ && !can_vouch_for_recalled_holder())

@@ -17,13 +17,15 @@ class Fence {
  public:
   enum class Verdict : uint8_t {
     admitted,
-    not_now,             // The peer has yet to quote the latest epoch, or must wait.
-    peer_is_superseded,  // The peer was opened before an incarnation that has held the stream.
-    peer_has_lapsed,     // The peer was frozen, and nobody can tell whether it has a successor.
-    peer_is_forgotten,   // The peer has attached, and this end's state does not name it.
-    superseded,          // These three say the same of this end.
+    not_now,               // The peer has yet to quote the latest epoch, or must wait.
+    peer_is_superseded,    // The peer was opened before an incarnation that has held the stream.
+    peer_has_lapsed,       // The peer was frozen, and nobody can tell whether it has a successor.
+    peer_is_forgotten,     // The peer has attached, and this end's state does not name it.
+    peer_is_past_attempt,  // The launcher has started a later attempt than the peer's.
+    superseded,            // These four say the same of this end.
     lapsed,
     forgotten,
+    past_attempt,
     peer_may_be_older,     // The peer cannot prove that it was opened after the holder.
     successor_has_lapsed,  // The peer cannot go on, but it had replaced the holder, which must not either.
   };

@@ -84,8 +84,8 @@ bool Outbox::admit(const Answer& answer) {
     has_refused_receiver_ = true;
     send_reset(*refusal);
   }
-  const bool is_against_this_end =
-      verdict == Verdict::superseded || verdict == Verdict::lapsed || verdict == Verdict::forgotten;
+  const bool is_against_this_end = verdict == Verdict::superseded || verdict == Verdict::lapsed ||
+                                   verdict == Verdict::forgotten || verdict == Verdict::past_attempt;
   is_against_this_end ? stop_telling() : rebind();
   return false;
 }

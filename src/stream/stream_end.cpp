@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::string_view kTakenOver =
     "a later incarnation of this end has taken over. To replace that one, reopen the stream";
+constexpr std::string_view kPastAttempt =
+    "the peer knows of a later attempt of this end. To replace that one, open the stream with a higher `attempt`";
 constexpr std::string_view kLapse =
     "this end was frozen while its peer was away, so a successor may have taken over. If it has none, reopen the "
     "stream";
@@ -25,20 +27,23 @@ Disk* disk_for(Context& context, const std::string& name, const StreamOptions& o
           fmt::format("a name has 1 to {} bytes", kMaxStreamNameLength));
   require(options.timeout > Duration{}, "the timeout must be positive");
   require(options.durable || !(options.resume_from || options.seekable), "only a durable stream can resume or seek");
+  require(options.durable || (options.attempt == 0 && options.peer_attempt == 0), "only a durable stream has attempts");
   require(is_possible(options.resume_from.value_or(Cursor{})), "no stream can have reached the cursor to resume from");
   require(!options.durable || context.platform.disk != nullptr, "a durable stream needs a state folder");
   return options.durable ? &context.disk : nullptr;
 }
 
-Credentials new_incarnation(Context& context, const SavedState& saved, bool durable) {
+Credentials new_incarnation(Context& context, const SavedState& saved, const StreamOptions& options) {
   Credentials own{.highest_epoch = saved.highest_epoch, .peer_epoch = saved.peer_epoch};
   context.platform.crypto.randomize(std::as_writable_bytes(std::span(&own.incarnation, 1)));
   own.incarnation |= 1;
-  own.identity = saved.identity != 0 || !durable ? saved.identity : own.incarnation;
+  own.identity = saved.identity != 0 || !options.durable ? saved.identity : own.incarnation;
   own.peer_identity = saved.peer.identity;
   own.predecessor = saved.issuer;
   own.earlier_predecessor = saved.earlier_issuer;
-  own.has_moved = saved.lock != 0 && saved.lock != context.disk.lock();
+  own.may_have_rival = options.attempt > 0 || (saved.lock != 0 && saved.lock != context.disk.lock());
+  own.attempt = options.attempt;
+  own.peer_attempt = options.peer_attempt;
   return own;
 }
 
@@ -57,7 +62,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       ledger_(
           disk_for(context, name_, options), name_, role, options.resume_from,
           [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
-      fence_(new_incarnation(context, ledger_.saved(), durable_), ledger_.saved().holder, context.clock,
+      fence_(new_incarnation(context, ledger_.saved(), options), ledger_.saved().holder, context.clock,
              durable_ ? &context.disk : nullptr, timeout_, options.accepts_new_peer),
       peer_role_(role == "sender" ? "receiver" : "sender"),
       watchdog_(context.clock, [this] { watch(); }),
@@ -136,6 +141,7 @@ void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
 Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, std::optional<Time> made_after, uint64_t floor) {
   const Fence::Verdict verdict = fence_.admit(peer, made_after, floor);
   if (verdict == Fence::Verdict::superseded) fail_as_superseded();
+  if (verdict == Fence::Verdict::past_attempt) fail(ErrorCode::fenced, kPastAttempt);
   if (!is_over() && (verdict == Fence::Verdict::lapsed || verdict == Fence::Verdict::forgotten)) {
     may_have_no_successor_ = true;
     fail(ErrorCode::fenced, verdict == Fence::Verdict::lapsed ? std::string(kLapse) : describe_new_peer());
@@ -148,6 +154,8 @@ std::optional<Reset> StreamEnd::reset_for(const Binding& binding, Fence::Verdict
   switch (verdict) {
     case Fence::Verdict::peer_is_superseded:
       return Reset{binding, kCode, kTakenOver};
+    case Fence::Verdict::peer_is_past_attempt:
+      return Reset{binding, kCode, kPastAttempt};
     case Fence::Verdict::peer_may_be_older:
       return Reset{binding, kCode,
                    "another process has held this end, and may be the later one. If it is not, reopen the stream",

@@ -33,27 +33,29 @@ struct Credentials {
   uint64_t highest_epoch = 0;  // The highest known epoch of any incarnation of this end.
   uint64_t peer_incarnation = 0;
   uint64_t peer_epoch = 0;
-  uint64_t identity = 0;       // That of this end's state file. It is zero if the stream is ephemeral.
-  uint64_t peer_identity = 0;  // That of the last peer, which issued this end's epochs.
-  uint64_t predecessor = 0;    // The SavedState::issuer that this end found at its opening.
-  Duration age{};              // The time since the opening, with any for which the process was frozen.
-  uint64_t lock = 0;           // See Disk::lock(). It is zero if the stream is ephemeral.
-  uint64_t peer_lock = 0;      // That of the last peer.
-  Duration downtime{};         // For this long before the opening, that peer may have been replaced unnoticed.
-  Duration earlier_watch{};    // See SavedHolder::watched.
-  Duration longest_freeze{};   // See Lease for these two.
-  Duration since_freeze{};     // The time since the first long one began.
-  bool has_moved = false;      // Its state was in use under another lock, whose process may still live.
-  uint64_t holder = 0;         // The incarnation of the peer that its state names.
+  uint64_t identity = 0;        // That of this end's state file. It is zero if the stream is ephemeral.
+  uint64_t peer_identity = 0;   // That of the last peer, which issued this end's epochs.
+  uint64_t predecessor = 0;     // The SavedState::issuer that this end found at its opening.
+  Duration age{};               // The time since the opening, with any for which the process was frozen.
+  uint64_t lock = 0;            // See Disk::lock(). It is zero if the stream is ephemeral.
+  uint64_t peer_lock = 0;       // That of the last peer.
+  Duration downtime{};          // For this long before the opening, that peer may have been replaced unnoticed.
+  Duration earlier_watch{};     // See SavedHolder::watched.
+  Duration longest_freeze{};    // See Lease for these two.
+  Duration since_freeze{};      // The time since the first long one began.
+  bool may_have_rival = false;  // An earlier process of this end may have had another lock, and so may still live.
+  uint64_t holder = 0;          // The incarnation of the peer that its state names.
   Tenure tenure = Tenure::open;
   uint64_t earlier_predecessor = 0;
   std::optional<Duration> holders_max_age;
+  uint32_t attempt = 0;       // See StreamOptions.
+  uint32_t peer_attempt = 0;  // The latest that it was told of, or has admitted.
 
   static void fields(auto& self, auto& codec) {
     codec(self.incarnation, self.epoch, self.highest_epoch, self.peer_incarnation, self.peer_epoch, self.identity,
           self.peer_identity, self.predecessor, self.age, self.lock, self.peer_lock, self.downtime, self.earlier_watch,
-          self.longest_freeze, self.since_freeze, self.has_moved, self.holder, self.tenure, self.earlier_predecessor,
-          self.holders_max_age);
+          self.longest_freeze, self.since_freeze, self.may_have_rival, self.holder, self.tenure,
+          self.earlier_predecessor, self.holders_max_age, self.attempt, self.peer_attempt);
   }
 };
 

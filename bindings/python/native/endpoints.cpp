@@ -36,12 +36,14 @@ EndpointOptions options_of(const Key& key, const std::string& listen, int lanes,
 }
 
 StreamOptions stream_options(bool durable, bool seekable, double timeout, const std::optional<Cursor>& resume_from,
-                             bool accepts_new_peer) {
+                             bool accepts_new_peer, uint32_t attempt, uint32_t peer_attempt) {
   return {.durable = durable,
           .timeout = seconds_argument(timeout, "timeout"),
           .resume_from = resume_from,
           .seekable = seekable,
-          .accepts_new_peer = accepts_new_peer};
+          .accepts_new_peer = accepts_new_peer,
+          .attempt = attempt,
+          .peer_attempt = peer_attempt};
 }
 
 Endpoint* open_endpoint(EndpointOptions options, const std::optional<std::filesystem::path>& state_folder) {
@@ -68,10 +70,11 @@ auto constructor(Self* (*open)(EndpointOptions, Own...), EndpointOptions (*read_
 
 Holder<SharedSender> open_sender(Endpoint& endpoint, const std::string& peer, const std::string& name, bool durable,
                                  bool seekable, double timeout, const std::optional<Cursor>& resume_from,
-                                 bool accepts_new_peer, bool urgent, std::optional<uint64_t> queue_limit,
-                                 std::optional<uint64_t> uncommitted_limit) {
+                                 bool accepts_new_peer, uint32_t attempt, uint32_t peer_attempt, bool urgent,
+                                 std::optional<uint64_t> queue_limit, std::optional<uint64_t> uncommitted_limit) {
   const std::optional<Bytes> limit = queue_limit ? std::optional(bytes_argument(*queue_limit)) : std::nullopt;
-  SenderOptions options{stream_options(durable, seekable, timeout, resume_from, accepts_new_peer), urgent};
+  SenderOptions options{
+      stream_options(durable, seekable, timeout, resume_from, accepts_new_peer, attempt, peer_attempt), urgent};
   if (uncommitted_limit) options.uncommitted_limit = bytes_argument(*uncommitted_limit);
   return Holder<SharedSender>(
       without_gil([&] { return new SharedSender(endpoint.open_sender(peer, name, options, limit)); }));
@@ -79,9 +82,10 @@ Holder<SharedSender> open_sender(Endpoint& endpoint, const std::string& peer, co
 
 Holder<SharedReceiver> open_receiver(Endpoint& endpoint, const std::string& name, bool durable, bool seekable,
                                      double timeout, const std::optional<Cursor>& resume_from, bool accepts_new_peer,
-                                     uint64_t window, uint64_t max_message) {
-  const ReceiverOptions options{stream_options(durable, seekable, timeout, resume_from, accepts_new_peer),
-                                bytes_argument(window), bytes_argument(max_message)};
+                                     uint32_t attempt, uint32_t peer_attempt, uint64_t window, uint64_t max_message) {
+  const ReceiverOptions options{
+      stream_options(durable, seekable, timeout, resume_from, accepts_new_peer, attempt, peer_attempt),
+      bytes_argument(window), bytes_argument(max_message)};
   return Holder<SharedReceiver>(without_gil([&] { return new SharedReceiver(endpoint.open_receiver(name, options)); }));
 }
 
@@ -159,7 +163,7 @@ auto opener(py::class_<Endpoint, Holder<Endpoint>>& type, const char* name, Open
   return [=, &type](const auto&... own_options) {
     type.def(name, keeping_endpoint(open), names..., py::kw_only(), "durable"_a = false, "seekable"_a = false,
              "timeout"_a = to_seconds(StreamOptions().timeout), "resume_from"_a = py::none(),
-             "accepts_new_peer"_a = false, own_options...,
+             "accepts_new_peer"_a = false, "attempt"_a = 0, "peer_attempt"_a = 0, own_options...,
              "The two ends of a stream find each other by name, and may open in either order.");
   };
 }

@@ -150,6 +150,8 @@ class Endpoint(_AnyEndpoint, _Closing):
         timeout: float = ...,
         resume_from: Cursor | None = ...,
         accepts_new_peer: bool = ...,
+        attempt: int = ...,
+        peer_attempt: int = ...,
         urgent: bool = ...,
         queue_limit: int | None = None,
         uncommitted_limit: int | None = None,
@@ -163,6 +165,8 @@ class Endpoint(_AnyEndpoint, _Closing):
         timeout: float = ...,
         resume_from: Cursor | None = ...,
         accepts_new_peer: bool = ...,
+        attempt: int = ...,
+        peer_attempt: int = ...,
         window: int = ...,
         max_message: int = ...,
     ) -> Receiver: ...

@@ -25,6 +25,9 @@ struct Elder {
   bool outlives_successor;
 };
 
+/// Whether each opening is told its own attempt, and its peer's latest.
+enum class Launcher : uint8_t { silent, counting };
+
 /// What a state has really recorded of the other end.
 struct Record {
   bool has_elder = false;
@@ -34,9 +37,9 @@ struct Record {
 /// One opening, whose application sends or takes a message at each tick.
 class Process {
  public:
-  Process(Machine& own, Role role, const Machine& dialled, Record found, std::function<void(Process&)> on_delivery)
+  Process(Machine& own, Role role, const Machine& dialled, const StreamOptions& options, Record found,
+          std::function<void(Process&)> on_delivery)
       : machine(own), record(found), on_delivery_(std::move(on_delivery)) {
-    const StreamOptions options{.durable = true, .seekable = true};
     if (role == kSender) sender_ = &machine.open_sender(dialled, options);
     if (role == kReceiver) receiver_ = &machine.open_receiver({options});
     tick();
@@ -98,7 +101,8 @@ enum class Outcome : uint8_t {
 
 class History {
  public:
-  explicit History(const Elder& elder) : facts_(elder), peer_role_(elder.role == kSender ? kReceiver : kSender) {
+  History(const Elder& elder, Launcher launcher)
+      : facts_(elder), launcher_(launcher), peer_role_(elder.role == kSender ? kReceiver : kSender) {
     bed_.filter = [this](const sim::Datagram& packet) { return route(packet), false; };
     is_cut_ = !elder.has_attached;
     open(kReceiver, dialled_, {elder.has_attached});
@@ -146,9 +150,12 @@ class History {
   }
 
   void open(Role role, Machine& machine, Record record) {
-    latest_[role] = &processes_.emplace_back(machine, role, dialled_, record, [this, role](const Process& process) {
-      if (role == facts_.role) on_delivery(process);
-    });
+    const StreamOptions options{
+        .durable = true, .seekable = true, .attempt = attempts_[role], .peer_attempt = attempts_[1 - role]};
+    latest_[role] =
+        &processes_.emplace_back(machine, role, dialled_, options, record, [this, role](const Process& process) {
+          if (role == facts_.role) on_delivery(process);
+        });
     if (role == kReceiver) answering_ = &machine;
   }
 
@@ -160,6 +167,7 @@ class History {
     if (opening.folder == Folder::copy) machine.host.disk().replace(last.machine.host.disk().files());
     if (opening.folder == Folder::backup) machine.host.disk().replace(backups_[opening.role]);
     machine.restart();
+    if (launcher_ == Launcher::counting) ++attempts_[opening.role];
     const Record restored{facts_.has_attached && opening.folder == Folder::backup};
     open(opening.role, machine, opening.folder <= Folder::copy ? last.record : restored);
   }
@@ -176,6 +184,7 @@ class History {
   }
 
   Outcome judge_stale_delivery(const Record& peer) const {
+    if (launcher_ == Launcher::counting) return Outcome::stale_delivery;
     if (facts_.has_attached && absence_ < kLease && !successors_peer_knew_elder_)
       return Outcome::first_start_within_lease;
     if (peer.has_successor || (facts_.is_frozen && absence_ >= kMaxFreezeWithoutLease)) return Outcome::stale_delivery;
@@ -184,12 +193,14 @@ class History {
   }
 
   const Elder facts_;
+  const Launcher launcher_;
   const Role peer_role_;
   Testbed bed_;
   Machine& dialled_ = bed_.add_machine();
   Machine* answering_ = &dialled_;
   std::deque<Process> processes_;
   std::array<Process*, 2> latest_{};
+  std::array<uint32_t, 2> attempts_{};
   Process* elder_ = nullptr;
   std::array<sim::SimulatedDisk::Files, 2> backups_;
   bool is_cut_ = false;
@@ -198,7 +209,7 @@ class History {
   Outcome outcome_ = Outcome::no_succession;
 };
 
-class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, bool, bool>> {
+class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, bool, bool, Launcher>> {
  protected:
   void search(size_t length, const std::vector<Duration>& delays) {
     extend(length, delays);
@@ -224,7 +235,7 @@ class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, boo
   }
 
   void play() {
-    const Outcome outcome = History(elder_).play(openings_);
+    const Outcome outcome = History(elder_, get<Launcher>(GetParam())).play(openings_);
     if (++counts_[outcome] > 5 || outcome < Outcome::stale_delivery) return;
     std::string text = outcome == Outcome::stale_delivery ? "the elder delivered after" : "nobody delivered after";
     for (const auto& [role, folder, then] : openings_) {
@@ -245,14 +256,15 @@ TEST_P(EverySuccession, OfTwoOpenings) { search(2, {20ms, 250ms, 450ms, 850ms, 2
 TEST_P(EverySuccession, OfThreeOpenings) { search(3, {450ms, 3700ms}); }
 
 std::string name_of(const testing::TestParamInfo<EverySuccession::ParamType>& info) {
-  const auto [role, is_frozen, has_attached, outlives_successor] = info.param;
-  return fmt::format("{}{}{}{}", is_frozen ? "Frozen" : "CutOff", has_attached ? "" : "New",
-                     role == kSender ? "Sender" : "Receiver", outlives_successor ? "Alone" : "");
+  const auto [role, is_frozen, has_attached, outlives_successor, launcher] = info.param;
+  return fmt::format("{}{}{}{}{}", is_frozen ? "Frozen" : "CutOff", has_attached ? "" : "New",
+                     role == kSender ? "Sender" : "Receiver", outlives_successor ? "Alone" : "",
+                     launcher == Launcher::counting ? "WithAttempts" : "");
 }
 
 INSTANTIATE_TEST_SUITE_P(, EverySuccession,
                          testing::Combine(testing::Values(kSender, kReceiver), testing::Bool(), testing::Bool(),
-                                          testing::Bool()),
+                                          testing::Bool(), testing::Values(Launcher::silent, Launcher::counting)),
                          name_of);
 
 }  // namespace

@@ -51,6 +51,8 @@ StreamOptions = struct(
     max_message=c_uint64,
     accepts_new_peer=c_bool,
     uncommitted_limit=c_uint64,
+    attempt=ctypes.c_uint32,
+    peer_attempt=ctypes.c_uint32,
 )
 GroupOptions = struct(
     rank=c_int, size=c_int, members=POINTER(c_char_p), name=c_char_p, timeout=c_double, silence=c_double
