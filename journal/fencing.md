@@ -61,7 +61,7 @@ It also fails if the check of the lease, the proof of age, the refusal of a new 
 | Both ends were replaced, and still reach each other. | Not searched | A job that was suspended, or whose switch was down |
 
 In each, the two ends have had the same packets at the same times and hold the same files as in the healthy run, so they must do the same. The third could be closed by making every new stream wait 3.25 s.
-In the fourth, only the receiver's name can tell, so a sender that has lost its lease [resolves it again](bugs/replaced-pair-served-each-other.md). That does not help while the name still lists the old receiver.
+In the fourth, only the receiver's name can tell, so a sender that has lost its lease [resolves it again](bugs/replaced-pair-served-each-other.md). It also asks any standby that the name lists. That does not help while the name lists only the old receiver.
 
 A fact from outside closes the first three. A launcher tells each opening its own attempt and its peer's latest, since a peer that loses its state is started again and can be told again.
 An earlier version of this page denied that. `EverySuccession` plays the same 71,232 histories again with attempts, and then excuses no class. The third class needed one more rule: an attempt above zero

@@ -17,13 +17,14 @@ Each renewed the other's lease, and a sender whose receiver answers never resolv
 
 A sender that has lost its lease attaches again, and only after a new lookup has ended.
 
-The fault stays open if the name or address still leads to the old receiver (`durable/woken-pair-ignores-the-standby-under-its-name`). A
-flow has one session, so it cannot ask a standby without leaving its other streams. Failing every pair that slept together would fail every
-job that is merely suspended.
+If the name lists other addresses, the flow visits them first, and a successor there fences the sender (`durable/woken-pair-ignores-the-standby-under-its-name`).
+A flow has one session, so its ephemeral streams wait meanwhile.
+
+The fault stays open if the name or address leads only to the old receiver. Failing every pair that slept together would fail every job that is merely suspended.
 
 ## Cost
 
-After a cut of 3 s a durable stream waits for one lookup, or for a quarter of its timeout if the name server hangs.
+After a cut of 3 s a durable stream waits for one lookup, or for a quarter of its timeout if the name server hangs. Each further address of the name adds 0.5 to 1 s.
 
 ## Test
 

@@ -16,18 +16,18 @@ Only a place that the receiver remembered could be acknowledged, and it remember
 ## Fix
 
 The sender's own history has every message up to its last acknowledgement. The Answer gives the receiver's commit there. If the history has that very place, the
-messages that lead up to it without a gap are known to be the receiver's too. The receiver keeps the ends of later messages in memory until they are acknowledged.
-After a restart it finds them among its [saved arrivals](restored-history-vouched-for-other-bytes.md).
+messages that lead up to it without a gap are known to be the receiver's too.
+
+That fails if the sender has lost its state, or never heard of the commit. So a receiver also saves the ends of the messages within each commit, in `MessageEnds`. Release 0.3 saved every arrival,
+and [guessed from those](restored-history-vouched-for-other-bytes.md) whether a state led to a cursor. Here the link runs the other way: an end counts only if the file goes on to a place that the receiver knows for its own.
 
 ## Cost
 
-An optional field in the Answer, and 48 bytes at the receiver for each message between its commit and its acknowledgement. A place between two commits still
-cannot be checked if the sender has not saved it and the receiver has forgotten it: after the sender's state is lost, or both ends die before an acknowledgement, if
-the receiver has handed over more than 4,096 messages since.
+An optional field in the Answer. A commit of several messages makes a second sync, beside the first, and does not wait for it. `recv` makes none.
 
 ## Test
 
-`FlushBetweenCommits.*`, of which the first two failed before.
+`FlushBetweenCommits.*` and `WatchBetweenCommits.*`. `Backups.InAnyMix*` takes the file of ends from another backup than the rest.
 
 ## Tried and failed
 

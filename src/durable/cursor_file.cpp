@@ -14,6 +14,11 @@ struct Copy : StateCopy {
   size_t page = 0;
 };
 
+// The ring of a migrated file may have been longer.
+bool skips_a_page(size_t from, size_t to) {
+  return to != from && to != from + 1 && to != (from + 1) % kPages && (from < kPages || to != 0);
+}
+
 // A long save writes only one copy of each page, so the other stays from an earlier lap of the ring. The pages that
 // followed it are gone, and may have forgotten its places. The copies must be in the order of their pages.
 void drop_earlier_laps(std::vector<Copy>& copies) {
@@ -46,7 +51,9 @@ void CursorFile::load(ByteSpan contents) {
   drop_earlier_laps(copies);
   std::ranges::sort(copies, {}, &Copy::writes);
   const Copy& latest = copies.back();
-  for (const Copy& copy : copies) {
+  for (size_t page = copies.front().page; const Copy& copy : copies) {
+    // A page that a power cut or damage has taken may have forgotten the places so far.
+    if (skips_a_page(std::exchange(page, copy.page), copy.page)) history_.add({});
     for (const Cursor& place : copy.places) history_.add(place);
     // Every page of a long save has the save's cursor, which lies beyond the places of the next page.
     if (copy.places.empty() || &copy == &latest) history_.add(copy.state.cursor);

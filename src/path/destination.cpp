@@ -54,13 +54,21 @@ void Destination::on_unanswered() {
   search_.set_by(next_lookup_);
 }
 
-void Destination::on_challenged() { next_move_ = std::max(next_move_, clock_.now() + kAttemptTime.second); }
+void Destination::on_challenged() {
+  next_move_ = std::max(next_move_, clock_.now() + kAttemptTime.second);
+  if (clock_.now() < seeks_standby_until_ && address_ != answered_) seeks_standby_until_ = next_move_;
+}
 
 void Destination::on_answered(const Address& address) {
   invited_to_.reset();
   if (!is_silent_ && answered_ == address && (!given_ || address_ == address)) return;
   is_silent_ = false;
-  if (std::exchange(answered_, address) != address) tries_others_until_ = Time::min();
+  if (const std::optional<Address> left = std::exchange(answered_, address); left != address) {
+    if (clock_.now() < seeks_standby_until_) visited_from_ = left;
+    if (visited_from_ == address) visited_from_.reset();
+    tries_others_until_ = seeks_standby_until_ = Time::min();
+    owes_visits_ = false;
+  }
   if (!is_searching() && std::exchange(address_, address) != address) on_moved_();
 }
 
@@ -84,8 +92,20 @@ bool Destination::vouches(Time opened, Duration patience) {
     return false;
   }
   if (asked_as_of_ < doubted_at_ && now - doubted_at_ < patience) return false;
+  if (seeks_standby()) return false;
   if (!is_confirmed()) return !is_unknown_name_ && now - responder_since_ >= patience;
   return lookup_ended_ >= opened || now - lookup_began_ >= std::min(patience, kPatienceWithKnownResponder);
+}
+
+// The first that answers gets the Offers. If it takes none, try_others() leads on through the rest, and back.
+bool Destination::seeks_standby() {
+  if (!is_silent_ && std::exchange(owes_visits_, false) && candidates_.size() > 1) {
+    attempt_time_ = kAttemptTime.first;
+    next_move_ = clock_.now();
+    seeks_standby_until_ = next_move_ + 2 * attempt_time_ * (std::ssize(candidates_) - 1);
+    search_.set_now();
+  }
+  return (owes_visits_ && candidates_.size() > 1) || clock_.now() < seeks_standby_until_;
 }
 
 void Destination::try_others(Duration time) {
@@ -125,7 +145,8 @@ bool Destination::lists(const std::optional<Address>& address) const {
 }
 
 bool Destination::is_searching() const {
-  return is_silent_ || clock_.now() < (lists(answered_) ? tries_others_until_ : stream_waits_until_);
+  return is_silent_ || clock_.now() < seeks_standby_until_ ||
+         clock_.now() < (lists(answered_) ? tries_others_until_ : stream_waits_until_);
 }
 
 void Destination::search() {

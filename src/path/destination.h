@@ -29,6 +29,10 @@ class Destination {
 
   /// The same responder is back after a long absence. The name vouches for it once a new lookup has ended.
   void doubt() { doubted_at_ = clock_.now(); }
+  /// After that lookup, the name's other addresses are visited first, since a standby may have taken over.
+  void visit_others() { owes_visits_ = true; }
+  /// Whether the session has left a responder that still answers, for such a visit.
+  bool is_visiting() const { return visited_from_.has_value(); }
 
   /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
   /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
@@ -56,6 +60,7 @@ class Destination {
  private:
   bool lists(const std::optional<Address>& address) const;
   bool is_searching() const;
+  bool seeks_standby();
   void search();
   void take_lookup(Time now);
   void try_next_address(Time now);
@@ -74,6 +79,9 @@ class Destination {
   Time doubted_at_ = Time::min();
   Time stream_waits_until_ = Time::min();
   Time tries_others_until_ = Time::min();
+  bool owes_visits_ = false;
+  Time seeks_standby_until_ = Time::min();
+  std::optional<Address> visited_from_;
 
   std::vector<Address> candidates_;
   std::future<std::vector<Address>> lookup_;

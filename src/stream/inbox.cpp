@@ -32,6 +32,10 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
                                               committed_.bytes, ledger_.saved().cursor.bytes));
   }
   if (!ledger_.resumed.is_linked) ledger_.remember({});
+  if (durable_) {
+    committed_ends_ =
+        std::make_unique<MessageEnds>(context.disk, name_, ledger_.history(), ledger_.resumed.start, timeout_);
+  }
   if (durable_ && ledger_.resumed.start == Cursor{} && ledger_.saved() == SavedState{})
     first_wait_.set(context.clock.now() + kFirstWait);
   predecessor_ = context.closed_receivers.take(name_);
@@ -123,6 +127,7 @@ void Inbox::commit(const Cursor& end) {
     refuse("only the end of a received message can be committed");
   }
   committing_ = uncommitted_[count - 1];
+  if (durable_ && count > 1 && !sender_seeks_) committed_ends_->save(uncommitted_, count);
   for (uint64_t i = 0; i < count; ++i) uncommitted_.pop_front();
   note_progress();
   waits_.on_committed();
@@ -280,8 +285,10 @@ std::optional<Status> Inbox::take_status() {
 }
 
 std::optional<Cursor> Inbox::replayed_place() const {
-  if (replayed_ == 0 || replayed_ >= committed_.messages) return std::nullopt;
-  return ledger_.history().last_within(replayed_);
+  if (!durable_ || replayed_ == 0 || replayed_ >= committed_.messages) return std::nullopt;
+  const std::optional<Cursor> commit = ledger_.history().last_within(replayed_);
+  const std::optional<Cursor> end = committed_ends_->last_within(replayed_);
+  return end && end->messages > commit.value_or(Cursor{}).messages ? end : commit;
 }
 
 bool Inbox::wants_more() const { return waits_.cannot_commit() && !uncommitted_.empty() && !ledger_.is_writing(); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "durable/message_ends.h"
 #include "stream/mutual_waits.h"
 #include "stream/reassembly.h"
 #include "stream/stream_end.h"
@@ -97,12 +98,14 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   void owe_status(Duration within);
 
   Reassembly reassembly_;
-  Ring<Cursor> uncommitted_;  // The ends of the messages handed over since the last commit.
+  Ring<Cursor> uncommitted_;                     // The ends of the messages handed over since the last commit.
+  std::unique_ptr<MessageEnds> committed_ends_;  // This is null if the stream is ephemeral.
   Cursor committing_;
   Cursor committed_;
   Cursor acknowledged_;
   const bool prompt_commits_;
   bool sender_awaits_commits_ = false;
+  bool sender_seeks_ = false;  // Such a sender repeats no message that this end has.
   uint64_t& ephemeral_epoch_;
   Time deaf_until_{};
   bool is_position_confirmed_;

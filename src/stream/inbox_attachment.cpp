@@ -21,6 +21,7 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   ledger_.peer = {offer.credentials.identity, offer.receiver_name};
   first_wait_.cancel();
   ledger_.first_addresses = {};
+  sender_seeks_ = offer.seekable;
   sender_acknowledged_ = offer.acknowledged_bytes;
   peer_heard_ = true;
   reassembly_.forget_incomplete();

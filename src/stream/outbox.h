@@ -198,6 +198,7 @@ class Outbox final : public SendStream, public StreamEnd {
 
   uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
   std::optional<Address> attached_at_;
+  bool has_doubted_name_ = false;  // This is cleared by each Answer.
   bool was_invited_elsewhere_ = false;
   std::optional<Address> misdirection_;
   std::optional<Error> reported_failure_;  // The receiver's Reset.

@@ -55,6 +55,7 @@ void Outbox::on_frame(const Answer& answer) {
   answer_ = answer;
   responder_ = flow_.responder();
   attached_at_ = peer();
+  has_doubted_name_ = false;
   age_at_answer_ = fence_.age();
   linger_until_.reset();
   receiver_has_left_ = false;
@@ -138,6 +139,7 @@ void Outbox::on_frame(const Status& status) {
 bool Outbox::doubts_name() {
   if (!flow_.destination().has_name() || !fence_.lease().was_lost(liveness_.unserved())) return false;
   flow_.doubt_name();
+  if (!std::exchange(has_doubted_name_, true) && flow_.responder() == responder_) flow_.visit_standbys();
   return true;
 }
 

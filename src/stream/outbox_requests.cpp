@@ -88,7 +88,9 @@ void Outbox::send_request() {
   linger();
   if (is_over() && !telling_until_) return;
   const Time now = context_.clock.now();
-  const bool may_ask = has_answer() || flow_.may_offer(fence_.age(), timeout_ / 4);
+  // An ephemeral stream would take a standby's refusal for a restart of its receiver.
+  const bool is_away = !durable_ && responder_ != 0 && flow_.destination().is_visiting();
+  const bool may_ask = has_answer() || (flow_.may_offer(fence_.age(), timeout_ / 4) && !is_away);
   FrameWriter frames;
   if (may_ask && !has_answer()) {
     flow_.repeat_last_words(name_);  // Without them, the receiver would take this Offer for a restart.

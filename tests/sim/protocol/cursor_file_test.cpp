@@ -220,6 +220,23 @@ TEST_F(CursorFileTest, RecallsNoForgottenPlaceFromAnEarlierLap) {
   }
 }
 
+TEST_F(CursorFileTest, RecallsNoForgottenPlaceIfThePageThatForgotItIsLost) {
+  CursorFile file(&disk, kName, [](const std::optional<Error>&) {});
+  const auto save_run = [&](uint64_t first, uint64_t last) {
+    for (uint64_t messages = first; messages < last; ++messages) file.remember({state_at(messages).cursor});
+    file.save(state_at(last));
+    queue.run_until(queue.now() + std::chrono::seconds(1));
+    return disk.files().at(kName);
+  };
+  constexpr size_t kPageSize = 2 * CursorFile::kCopyStride;
+  const size_t pages = (save_run(1, 1000).size() + kPageSize - 1) / kPageSize;
+  file.remember({});
+  std::vector<std::byte> torn = save_run(2000, 3000);
+  std::ranges::fill(std::span(torn).subspan(pages * kPageSize, kPageSize), std::byte{});
+  ASSERT_EQ(load(torn), state_at(3000));
+  EXPECT_EQ(CursorFile(&disk, kName, nullptr).history().last_within(1000).value_or(Cursor{}), Cursor{});
+}
+
 // In format 2 the ring of a stream with a CRC was longer, so its last pages are never written again.
 TEST_F(CursorFileTest, RecallsNoForgottenPlaceFromALongerRing) {
   for (const uint64_t pages : {150, 192 + 20}) {  // The last save lies in one of those pages, and before them.

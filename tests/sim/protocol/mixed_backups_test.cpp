@@ -45,7 +45,10 @@ class MixedBackups : TwoMachines {
     if (!source_.empty() && random_.chance(0.2)) source_[random_.below(source_.size())] ^= 1;
     while (source_.size() < kLength) source_.push_back(random_.below(2));
     restart_on(a, recent(sender_disks_));
-    restart_on(b, recent(receiver_disks_));
+    Files disk = recent(receiver_disks_);
+    const std::string ends = CursorFile::name_for("s", "ends");
+    if (const Files& other = recent(receiver_disks_); other.contains(ends)) disk[ends] = other.at(ends);
+    restart_on(b, disk);
     const bool seekable = random_.chance(0.5);
     receiver_ = &b.open_receiver({{.durable = true, .resume_from = held_.cursor, .seekable = seekable}});
     sender_ = &a.open_sender(b, {.durable = true, .resume_from = draw_start(), .seekable = seekable});

@@ -112,20 +112,25 @@ enum class Away : uint8_t { both_frozen, sender_frozen, both_cut_off };
 class AbsentPair : public PeerIdentity, public testing::WithParamInterface<std::tuple<Away, Duration>> {
  protected:
   /// The name server gives `addresses` only once the ends are back.
-  bool delivers_after_an_absence(const std::vector<Address>& addresses) {
+  bool delivers_after_an_absence(
+      const std::vector<Address>& addresses, const std::function<void()>& meanwhile = [] {}) {
     const auto [away, time] = GetParam();
     const Sink& sink = b.open_sink(kDurable);
     SendStream& sender = open_by_name(kDurable);
     bed.run_for(110ms);
+    sender_ = &sender;
     away == Away::both_cut_off ? cut_both_ways() : a.host.pause();
     if (away == Away::both_frozen) b.host.pause();
     bed.run_for(time);
+    meanwhile();
     addresses_ = addresses;
     lookup_time_ = 20ms;
     bed.filter = nullptr;
     for (Machine* machine : {&a, &b}) machine->host.resume();
     return time_to_deliver(sender, sink) != kForever;
   }
+
+  SendStream* sender_ = nullptr;
 };
 
 INSTANTIATE_TEST_SUITE_P(, AbsentPair,
@@ -137,6 +142,37 @@ TEST_P(AbsentPair, GoesOnIfTheNameStillLeadsThere) { EXPECT_TRUE(delivers_after_
 TEST_P(AbsentPair, GoesOnIfTheNameIsGone) { EXPECT_TRUE(delivers_after_an_absence({})); }
 
 TEST_P(AbsentPair, DeliversNothingOnceTheNameHasMoved) { EXPECT_FALSE(delivers_after_an_absence({c_.host.address()})); }
+
+TEST_P(AbsentPair, AsksAStandbyFirstAndSparesItsOtherStreams) {
+  const Sink& log_sink = b.open_sink({}, "log");
+  SendStream& log = open_by_name({}, "log");
+  EXPECT_FALSE(delivers_after_an_absence({b.host.address(), c_.host.address()}, [this] {
+    bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
+    const Sink& standby = c_.open_sink(kDurable);
+    Machine& successor = bed.add_machine();
+    successor.host.set_name_server([this](const std::string&) {
+      std::promise<std::vector<Address>> answer;
+      answer.set_value({c_.host.address()});
+      return answer.get_future();
+    });
+    senders_.push_back(successor.transport->open_sender(std::string("worker:7000"), "s", {kDurable}));
+    EXPECT_NE(time_to_deliver(*senders_.back(), standby), kForever);
+  }));
+  EXPECT_EQ(failure_of(*sender_), ErrorCode::fenced);
+  EXPECT_LT(time_to_deliver(log, log_sink), 100ms);
+}
+
+TEST_P(AbsentPair, GoesOnBesideAnIdleStandby) {
+  const Sink& log_sink = b.open_sink({}, "log");
+  SendStream& log = open_by_name({}, "log");
+  EXPECT_TRUE(delivers_after_an_absence({b.host.address(), c_.host.address()}));
+  EXPECT_LT(time_to_deliver(log, log_sink), 100ms);
+}
+
+TEST_P(AbsentPair, GoesOnBesideADeadStandby) {
+  c_.host.kill();
+  EXPECT_TRUE(delivers_after_an_absence({c_.host.address(), b.host.address()}));
+}
 
 class MovedWorker : public PeerIdentity {
  protected:

@@ -1,4 +1,5 @@
 // Waits for a disk or an application: each gets through, or shows a stall and then fails with its cause.
+#include "durable/cursor_file.h"
 #include "protocol/two_machines.h"
 #include "support/known_fault.h"
 
@@ -158,7 +159,7 @@ TEST_F(Waits, OfASenderThatFlushesEachStepEndAfterBothRestart) {
   for (const std::vector<std::byte>& message : messages) EXPECT_TRUE(flushes(message));
 }
 
-TEST_F(Waits, OfAReplayEndAtTheLastCommitThatItHasPassed) {
+TEST_F(Waits, OfAReplayEndAtTheLastMessageThatItHasQueued) {
   ReceiveStream& receiver = b.open_receiver({kHasty});
   sender = &a.open_sender(b, kHasty);
   for (int i = 0; i < 9; ++i) sender->send({messages[3]});
@@ -171,7 +172,7 @@ TEST_F(Waits, OfAReplayEndAtTheLastCommitThatItHasPassed) {
   restart_on_empty_disk();
   for (int i = 0; i < 7; ++i) sender->send({messages[3]});
   bed.run_for(50ms);
-  EXPECT_EQ(sender->acknowledged().messages, 6);
+  EXPECT_EQ(sender->acknowledged().messages, 7);
 }
 
 /// The receiver commits whole batches of messages, and a rerun of the sender flushes within them.
@@ -203,16 +204,6 @@ class FlushBetweenCommits : public Waits {
   bool flushes_each_of_a_batch() {
     return std::ranges::all_of(messages, [this](const auto& message) { return flushes(message); });
   }
-  /// Each flush should succeed. One that does not must at least fail at the timeout, and say why.
-  bool fails_a_flush_of_a_batch() {
-    const bool is_stuck = !flushes_each_of_a_batch();
-    if (is_stuck) {
-      bed.run_for(2s);
-      EXPECT_THAT(error_of(*sender), HasSubstr("queued again"));
-      EXPECT_EQ(sender->acknowledged(), Cursor{});
-    }
-    return is_stuck;
-  }
 
   ReceiveStream* receiver = &b.open_receiver({kHasty});
   Cursor received;
@@ -225,39 +216,51 @@ TEST_F(FlushBetweenCommits, IsAcknowledgedByTheSendersOwnHistory) {
   EXPECT_TRUE(flushes_each_of_a_batch());
 }
 
-TEST_F(FlushBetweenCommits, OpenBugFailsIfTheSenderHasLostItsHistory) {
+TEST_F(FlushBetweenCommits, IsAcknowledgedIfTheSenderHasLostItsHistory) {
   hand_over_a_batch();
   commit();
   restart_on_empty_disk();
-  expect_known_fault(fails_a_flush_of_a_batch(), "a flush of the right bytes fails");
+  EXPECT_TRUE(flushes_each_of_a_batch());
 }
 
-TEST_F(FlushBetweenCommits, OpenBugFailsIfTheSenderNeverHeardOfTheCommit) {
+TEST_F(FlushBetweenCommits, IsAcknowledgedIfTheSenderNeverHeardOfTheCommit) {
   hand_over_a_batch();
   a.host.kill();
   commit();
   rerun();
-  expect_known_fault(fails_a_flush_of_a_batch(), "a flush of the right bytes fails");
+  EXPECT_TRUE(flushes_each_of_a_batch());
 }
 
-TEST_F(FlushBetweenCommits, OpenBugFailsTowardARestartedReceiver) {
+TEST_F(FlushBetweenCommits, IsAcknowledgedByARestartedReceiver) {
   hand_over_a_batch();
   a.host.kill();
   commit();
   restart_receiver();
   rerun();
-  expect_known_fault(fails_a_flush_of_a_batch(), "a flush of the right bytes fails");
+  EXPECT_TRUE(flushes_each_of_a_batch());
 }
 
-TEST_F(FlushBetweenCommits, OpenBugFailsIfASlowReceiversCommitPassesIt) {
+TEST_F(FlushBetweenCommits, IsAcknowledgedIfASlowReceiversCommitPassesIt) {
   hand_over_a_batch();
   a.restart();
   sender = &a.open_sender(b, kHasty);
   EXPECT_FALSE(flushes(messages[0]));
   commit();
   bed.run_for(450ms);
-  EXPECT_LE(sender->acknowledged().messages, 1);
-  expect_known_fault(sender->acknowledged().messages == 0, "the commit does not end the flush");
+  EXPECT_EQ(sender->acknowledged().messages, 1);
+}
+
+TEST_F(FlushBetweenCommits, FailsAtTheTimeoutAndSaysWhyIfNoEndRemembersThePlace) {
+  hand_over_a_batch();
+  commit();
+  b.host.kill();
+  b.host.disk().put(CursorFile::name_for("s", "ends"), {});
+  restart_receiver();
+  restart_on_empty_disk();
+  EXPECT_FALSE(flushes_each_of_a_batch());
+  bed.run_for(2s);
+  EXPECT_THAT(error_of(*sender), HasSubstr("queued again"));
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
 TEST_F(FlushBetweenCommits, EndsAtTheNextOneThoughTheSenderNeverHeardOfIt) {

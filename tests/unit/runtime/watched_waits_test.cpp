@@ -43,26 +43,41 @@ TEST_F(WatchedWaits, StallOnceTheReceiverAsksForMore) {
   EXPECT_FALSE(sending_.wait(kPatient).empty());
 }
 
-TEST_F(EndpointPair, OpenBugARepeatingSenderThatOnlyWatchesAPlaceBetweenCommitsIsAborted) {
-  const StreamOptions options{.durable = true, .timeout = 2s};
-  Receiver receiver = right_.open_receiver("steps", {{.durable = true, .accepts_new_peer = true}});
-  const std::vector<std::byte> message(8);
-  {
-    Sender first = left_.open_sender(right_.address(), "steps", {{.durable = true}});
-    for (int count = 0; count < 2; ++count) first.send(message, kPatient);
-    std::ignore = receiver.receive(kPatient);
-    receiver.commit(receiver.receive(kPatient).end, kPatient);
-    first.flush(kPatient);
+class WatchBetweenCommits : public EndpointPair {
+ protected:
+  /// The receiver commits so many messages at once. A sender without state then repeats the first, and watches it.
+  void watch_the_first_of(size_t batch) {
+    const std::vector<std::byte> message(8);
+    {
+      Sender first = left_.open_sender(right_.address(), "steps", {{.durable = true}});
+      for (size_t count = 0; count < batch; ++count) first.send(message, kPatient);
+      for (size_t count = 1; count < batch; ++count) std::ignore = receiver_.receive(kPatient);
+      receiver_.commit(receiver_.receive(kPatient).end, kPatient);
+      first.flush(kPatient);
+    }
+    sender_.emplace(without_state_.open_sender(right_.address(), "steps",
+                                               {{.durable = true, .timeout = 2s, .resume_from = Cursor{}}}));
+    sender_->send(message, kPatient);
+    selector_.watch_acknowledged(*sender_, sender_->queued(), 1);
   }
-  SenderOptions repeating{options};
-  repeating.resume_from = Cursor{};
-  Endpoint without_state(options_for("empty"));
-  Sender sender = without_state.open_sender(right_.address(), "steps", repeating);
-  sender.send(message, kPatient);
-  Selector selector;
-  selector.watch_acknowledged(sender, sender.queued(), 1);
-  EXPECT_TRUE(selector.wait(0s).empty());
-  expect_known_fault(eventually([&] { return sender.status().error.has_value(); }), "the watch was taken for a flush");
+  bool has_failed() const { return sender_ && sender_->status().error; }
+
+  Receiver receiver_ = right_.open_receiver("steps", {{.durable = true, .accepts_new_peer = true}});
+  Endpoint without_state_{options_for("empty")};
+  std::optional<Sender> sender_;
+  Selector selector_;
+};
+
+TEST_F(WatchBetweenCommits, OfARepeatingSenderEnds) {
+  watch_the_first_of(2);
+  EXPECT_EQ(selector_.wait(kPatient).size(), 1);
+  EXPECT_FALSE(has_failed());
+}
+
+TEST_F(WatchBetweenCommits, OpenBugAbortsASenderThatRepeatsAVeryOldMessage) {
+  watch_the_first_of(9000);
+  EXPECT_TRUE(selector_.wait(0s).empty());
+  expect_known_fault(eventually([&] { return has_failed(); }), "the watch was taken for a flush");
 }
 
 }  // namespace

@@ -1,0 +1,22 @@
+# A lost page of a state file brought forgotten places back
+
+## Found by
+
+A reading of `CursorFile`.
+
+## How it showed
+
+Only in a test. After a save of several pages had been torn, the history held places of a run that the stream had left.
+They could have acknowledged a repeated message that the receiver does not hold.
+
+## Cause
+
+A history forgets by saving an earlier place. If the page with that place was lost and a later one was not, nothing was forgotten.
+
+## Fix
+
+The history starts afresh after a missing page.
+
+## Test
+
+`CursorFileTest.RecallsNoForgottenPlaceIfThePageThatForgotItIsLost`.
