@@ -63,6 +63,10 @@ void Outbox::take_position(bool is_same_receiver) {
   const Cursor shared = answer_.last_acknowledged.value_or(committed);
   const Cursor& own = acknowledged_at_attach_;
   receiver_has_saved_bytes_ = own.bytes == 0 || (shared.bytes == own.bytes && shared.digest == own.digest);
+  if (!receiver_has_saved_bytes_ && shared.bytes == own.bytes && ledger_.crc_bytes == answer_.crc_bytes) {
+    last_verified_commit_.reset();
+    acknowledged_ = {};  // The receiver has other bytes there, which shows as a failure once the queue has caught up.
+  }
   if (has_lost_data) {
     attachment_ = Attachment::behind;
     last_verified_commit_.reset();

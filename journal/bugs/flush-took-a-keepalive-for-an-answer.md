@@ -1,0 +1,22 @@
+# A reopened sender's flush took a keepalive for an answer
+
+## Found by
+
+The tester of the core.
+
+## How it showed
+
+The receiver had lost its state, and could not save a new one. The sender's flush of what an earlier run had delivered returned true
+(`durable/flush-succeeds-beside-a-wiped-receiver-that-cannot-save`).
+
+## Cause
+
+The flush asked only whether a receiver had been heard. It also succeeded at a receiver whose Answer showed other bytes at that place.
+
+## Fix
+
+It needs a receiver that has attached, and whose Answer does not contradict the saved cursor.
+
+## Test
+
+`ReopenedFlush.*`.
