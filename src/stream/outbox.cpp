@@ -132,6 +132,7 @@ Cursor Outbox::queued() const {
 
 // Messages that wait for their digest are still held, so they must count toward the limit of the queue.
 uint64_t Outbox::handed_over() const {
+  if (state_ == StreamState::failed) return std::max(handed_over_, acknowledged_.messages);  // The queue is gone.
   const uint64_t known = std::max(handed_over_, queue_.base().messages);
   return queue_.is_digesting() ? std::min(known, queue_.digested()) : known;
 }

@@ -113,6 +113,11 @@ bool File::is_still_at_its_path() const {
   return ::stat(name_.c_str(), &named) == 0 && named.st_dev == open.st_dev && named.st_ino == open.st_ino;
 }
 
+bool File::was_only_renamed() const {
+  const DiskCall call("examine", name_);
+  return status().st_nlink > 0 && ::access(name_.c_str(), F_OK) != 0 && errno == ENOENT;
+}
+
 // A mapped page that is dirty takes writes unseen. Once it has been written back, the next write moves the change time.
 // A new mode or link moves that time too, which is why one disturbed run is not a failure.
 bool File::read_at_rest(const std::function<void()>& read_all) const {

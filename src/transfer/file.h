@@ -52,6 +52,8 @@ class File {
   uint64_t inode() const { return status().st_ino; }
   /// False once it was removed, or another file took its place.
   bool is_still_at_its_path() const;
+  /// Whether it has another name, and nothing has taken its old one.
+  bool was_only_renamed() const;
   /// Runs `read_all` until no write has come during a run, and returns false if writes keep coming. Unlike a stamp,
   /// this sees writes through a mapping and writes whose time is set back.
   bool read_at_rest(const std::function<void()>& read_all) const;

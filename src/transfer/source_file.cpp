@@ -77,7 +77,7 @@ void SourceFile::require_same_stamp() const {
     if (stamp.size != size() || std::chrono::steady_clock::now() > deadline) fail_as_changed();
     std::this_thread::sleep_for(1ms);
   }
-  if (!file_.is_still_at_its_path()) fail_as_changed();
+  if (!file_.is_still_at_its_path() && !file_.was_only_renamed()) fail_as_changed();
 }
 
 void SourceFile::fail_as_changed(std::string_view how) const {

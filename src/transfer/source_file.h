@@ -20,7 +20,7 @@ class SourceFile {
   Contents confirmed() const { return {place_.bytes, place_.digest}; }
   /// After the last read, throws unless the file still is what was read.
   void confirm_end();
-  /// Throws if the file's size or time has changed, or its name no longer leads to it.
+  /// Throws if the file's size or time has changed, or it was removed or replaced.
   void require_unchanged() const;
   /// Throws if a writer has broken the lease of a file in memory. That writer waits for this call, which any thread
   /// may make.

@@ -32,6 +32,15 @@ TEST_F(DetailsOfAPeer, FailedReceiverLearnsThatItsSenderHasBeenTold) {
   EXPECT_FALSE(sink->stream->peer_details().is_telling_peer);
 }
 
+TEST_F(DetailsOfAPeer, FailedSenderCountsOnlyWhatWasHandedOver) {
+  deliver_all(kHasty);
+  cut_both_ways();
+  send_all(*sender);
+  sender->abort("on purpose");
+  EXPECT_EQ(sender->handed_over(), messages.size());
+  EXPECT_EQ(sender->released(), 2 * messages.size());
+}
+
 TEST_F(DetailsOfAPeer, FailedEndSaysWhenItsPeerHasBeenTold) {
   sender = &a.open_sender(b, kHasty);
   sender->abort("on purpose");
