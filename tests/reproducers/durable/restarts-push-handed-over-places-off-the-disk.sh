@@ -20,6 +20,7 @@ wipe("s")
 
 Worker(B, "r").receiver(**DURABLE)
 sender = Worker(A, "s").sender(B, **DURABLE)
+sleep(3.25)  # It waits out its predecessor's lease.
 require(sender.send(data=b"step", times=READ - 10))
 result = attempt(sender.flush, wait=3)
 verdict(result is not True, f"a flush 10 messages before the last one that was handed over: {result}")
