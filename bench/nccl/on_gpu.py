@@ -2,11 +2,13 @@
 
 usage: LD_LIBRARY_PATH=build python bench/nccl/on_gpu.py OUT_FOLDER [STEP...]
 
-It checks collectives and DDP's parameters, times both transports, kills a rank, and writes a trace to OUT_FOLDER.
+It checks collectives and DDP's parameters, times both transports, kills a rank, has a root exit early, and
+writes a trace to OUT_FOLDER.
 A failed step does not stop the others. Name steps after OUT_FOLDER to run only those.
 The step `classes` checks the two-class plugin over the TCP plugin.
 """
 
+import ctypes
 import hashlib
 import json
 import os
@@ -137,6 +139,21 @@ def lose_a_rank(rank: int) -> dict[str, Any]:
     return {}
 
 
+def broadcast_and_exit(rank: int) -> dict[str, Any]:
+    tensors = [numbers(count, rank) for count in (1, 1000)]
+    dist.broadcast(tensors[0].clone(), 0)
+    torch.cuda.synchronize()
+    time.sleep(5 * rank)
+    for tensor in tensors:
+        dist.broadcast(tensor, 0)
+    torch.cuda.synchronize()
+    if rank == 0:
+        ctypes.CDLL(None).exit(0)
+    assert all(torch.equal(tensor, numbers(len(tensor), 0)) for tensor in tensors)
+    print("RESULT both broadcasts arrived", flush=True)
+    os._exit(0)
+
+
 JOBS: dict[str, Callable[[int], dict[str, Any]]] = {
     "check": check,
     "repeat": repeat,
@@ -144,6 +161,7 @@ JOBS: dict[str, Callable[[int], dict[str, Any]]] = {
     "ddp": lambda rank: train(rank, 20, 2048),
     "trace": trace,
     "kill": lose_a_rank,
+    "exit": broadcast_and_exit,
 }
 
 
@@ -199,6 +217,10 @@ def name_a_dead_rank(out: Path) -> None:
     assert "its port is closed" in launch("kill", "taketurns", out)[0], "the dead rank was not named"
 
 
+def outlast_a_root(out: Path) -> None:
+    assert "RESULT" in launch("exit", "taketurns", out)[1], "the late rank did not get the root's broadcasts"
+
+
 def use_two_classes(out: Path) -> None:
     # Small buffers make many slices of little data. Under LL, NCCL marks its receives' completions as optional.
     for protocol in ("Simple", "LL"):
@@ -215,6 +237,7 @@ STEPS: dict[str, Callable[[Path], object]] = {
     "speed": compare_speed,
     "trace": lambda out: results("trace", "trace", out),
     "kill": name_a_dead_rank,
+    "exit": outlast_a_root,
     "classes": use_two_classes,
 }
 

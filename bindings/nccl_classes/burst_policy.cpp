@@ -23,6 +23,7 @@ std::unique_ptr<ClassPolicy> make_policy() { return std::make_unique<BurstPolicy
 void BurstPolicy::on_slice(Bytes size, Time now) {
   if (learner_.on_queued(now, size)) end_iteration();
   const bool has_paused = std::exchange(drained_at_, kNever) <= now - kMinPause;
+  if (has_paused) burst_offset_ = present_.size;
   // Heads are counted in slices, and several more might be announced before this iteration ends.
   if (size > last_.largest_slice * (1 + kSlicingTolerance)) heads_.clear();
   present_.size += size;
@@ -94,7 +95,9 @@ void BurstPolicy::find_heads() {
     uint64_t until = std::ranges::upper_bound(sent_before_, sent_before_[from] + allowed) - sent_before_.begin() - 1;
     // If the count of slices varies, a head may fall on any of them.
     if (present_.slices != last_.slices) until = from + allowed.count() / present_.largest_slice.count();
-    if (sent_before_[until] > sent_before_[from]) heads_.push_back({from, until});
+    if (sent_before_[until] > sent_before_[from])
+      heads_.push_back({from, until, sent_before_[from], sent_before_[end] - sent_before_[from],
+                        sent_before_[from + 1] - sent_before_[from]});
     from = end;
   }
 }
@@ -107,6 +110,25 @@ BlockClasses BurstPolicy::choose(uint64_t block) {
     if (head != heads_.end() && head->from <= place) classes |= BlockClasses{1} << bit;
   }
   return classes;
+}
+
+// Small messages shift the places of all later slices, but hardly their offsets in bytes.
+uint64_t BurstPolicy::confirm(Bytes size, Time now) {
+  const bool begins_iteration = BurstLearner(learner_).on_queued(now, size);
+  const uint64_t place = begins_iteration ? 0 : present_.slices;
+  const Bytes sent = begins_iteration ? Bytes() : present_.size;
+  const Bytes offset = drained_at_ <= now - kMinPause ? sent : burst_offset_;
+  const auto is_at = [&](Bytes actual, const Head& head) {
+    return std::max(actual, head.offset) - std::min(actual, head.offset) <= last_.largest_slice * 0.5;
+  };
+  const auto head = std::ranges::find_if(heads_, [&](const Head& each) {
+    const bool has_missed_pause = place == each.from && is_at(sent, each);
+    return (has_missed_pause || is_at(offset, each)) && sent < each.offset + each.burst * (1 - kHeadPart);
+  });
+  if (head == heads_.end() || size > last_.largest_slice * (1 + kSlicingTolerance)) return 0;
+  if (sent - offset + size < head->first_slice * 0.5) return 0;  // A small collective has small slices.
+  const std::pair name(start_ + present_.slices - place, head->from);
+  return std::exchange(last_head_, name) == name ? 0 : head->until - head->from;
 }
 
 }  // namespace taketurns::nccl::classes

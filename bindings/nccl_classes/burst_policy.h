@@ -20,12 +20,14 @@ static_assert(kHeadPart / kLowShare + (1 - kHeadPart) / (1 - kLowShare) <= 1.5);
 /// drift apart. Alone on a link, either class has all of it.
 ///
 /// Classes are fixed before their slices exist, so the policy predicts that the job will repeat its last iteration,
-/// slice for slice. A job that has not been doing so stays in the high class.
+/// slice for slice. A job that has not been doing so stays in the high class. So does a head that turns out to
+/// fall on another burst than its own.
 class BurstPolicy final : public ClassPolicy {
  public:
   void on_slice(Bytes size, Time now) override;
   void on_drained(Time now) override;
   BlockClasses choose(uint64_t block) override;
+  uint64_t confirm(Bytes size, Time now) override;
 
  private:
   /// What the learner takes for one burst. Places count slices from its start.
@@ -39,6 +41,9 @@ class BurstPolicy final : public ClassPolicy {
   struct Head {
     uint64_t from;
     uint64_t until;
+    Bytes offset;  // What the iteration sends before its burst.
+    Bytes burst;
+    Bytes first_slice;
   };
 
   bool has_repeated() const;
@@ -48,7 +53,9 @@ class BurstPolicy final : public ClassPolicy {
 
   BurstLearner learner_;
   Time drained_at_ = kNever;
-  uint64_t start_ = 0;  // The number of the present iteration's first slice.
+  uint64_t start_ = 0;                                      // The number of the present iteration's first slice.
+  Bytes burst_offset_;                                      // What it had sent at the last pause.
+  std::optional<std::pair<uint64_t, uint64_t>> last_head_;  // The start of its iteration, and its place.
   Iteration present_;
   Iteration last_;
   std::deque<Iteration> recent_;  // Since the job last changed.

@@ -140,6 +140,7 @@ Connection::Request* Connection::try_start(std::span<const Buffer> buffers, cons
   for (size_t i = 0; i < buffers.size(); ++i) {
     Stream& stream = *streams[i];
     if (!stream.schedule.knows_next()) return nullptr;
+    if (stream.schedule.next_begins_head() && !confirm_head(stream, buffers[i])) return nullptr;
     const Class next = stream.schedule.next_class();
     if (end_ == End::sender && is_held_back(next, stream.in_flight[low])) return nullptr;
     const bool announces = stream.schedule.next_announces();
@@ -212,6 +213,30 @@ bool Connection::start_announcement(Stream& stream, int tag) {
     const uint64_t block = stream.schedule.known_blocks();
     if (stream.policy) stream.message = {mark_of(block), stream.policy->choose(block)};
   }
+  return post_message(stream, tag);
+}
+
+bool Connection::finish_announcement(Stream& stream) {
+  if (!finish_message(stream, mark_of(stream.schedule.known_blocks()))) return false;
+  stream.schedule.add(stream.message.value);
+  return true;
+}
+
+// Returns whether the head's length is agreed. A head that lies where it should follows a pause, so it finds its stream
+// drained.
+bool Connection::confirm_head(Stream& stream, const Buffer& first) {
+  if (!stream.is_drained()) return false;
+  const uint64_t mark = ~mark_of(stream.schedule.known_blocks());
+  if (stream.announcement.state == Part::State::done && stream.policy)
+    stream.message = {mark, stream.policy->confirm(Bytes(first.size), now())};
+  if (stream.announcement.state != Part::State::posted && !post_message(stream, first.tag)) return false;
+  if (!finish_message(stream, mark)) return false;
+  stream.schedule.limit_head(stream.message.value);
+  return true;
+}
+
+bool Connection::post_message(Stream& stream, int tag) {
+  stream.announcement.state = Part::State::unposted;
   if (free_announcements_.empty()) return false;
   Announcement& room = *free_announcements_.back() = stream.message;
   stream.announcement.clear();
@@ -221,13 +246,12 @@ bool Connection::start_announcement(Stream& stream, int tag) {
   return true;
 }
 
-bool Connection::finish_announcement(Stream& stream) {
+bool Connection::finish_message(Stream& stream, uint64_t mark) {
   if (!finish(high, stream.announcement)) return false;
   stream.message = *free_announcements_.emplace_back(static_cast<Announcement*>(stream.announcement.data[0]));
   const bool is_whole = end_ == End::sender || stream.announcement.moved[0] == sizeof stream.message;
-  if (!is_whole || stream.message.mark != mark_of(stream.schedule.known_blocks()))
+  if (!is_whole || stream.message.mark != mark)
     throw Error(ErrorCode::system, "the inner plugin delivered something else in place of the peer's next classes");
-  stream.schedule.add(stream.message.classes);
   return true;
 }
 

@@ -3,7 +3,7 @@
 // NCCL matches sends to receives in order for each tag. So each tag is a stream, whose slices both ends number alike.
 // A slice's class is a function of that number, which the sender announces at numbers that both ends know beforehand.
 // An announcement is an ordinary message of its stream, just ahead of a slice, and that slice's request covers both.
-// So nothing is polled for, nothing is answered, and no request of the plugin's own outlasts the caller's.
+// So nothing is answered. Only a head waits: both ends refuse its first slice until the sender has confirmed it.
 #pragma once
 
 #include <deque>
@@ -59,8 +59,8 @@ class Connection {
 
  private:
   struct Announcement {
-    uint64_t mark;  // It depends on the block's number.
-    BlockClasses classes;
+    uint64_t mark;   // It depends on the block's number.
+    uint64_t value;  // A block's classes, or the length of a head.
   };
   /// There is room for as many as the inner connection can have under way.
   using Announcements = std::array<Announcement, kMaxRequests * kMaxGroup>;
@@ -81,6 +81,9 @@ class Connection {
   bool finish(Class each, Part& part);
   bool start_announcement(Stream& stream, int tag);
   bool finish_announcement(Stream& stream);
+  bool confirm_head(Stream& stream, const Buffer& first);
+  bool post_message(Stream& stream, int tag);
+  bool finish_message(Stream& stream, uint64_t mark);
   bool finish_slices(Request& request, int* sizes);
   bool finish_flush(Request& request);
 

@@ -12,7 +12,7 @@ struct alignas(std::max_align_t) InnerHandle {
 
 struct Handle {
   /// The last byte is the version of the handle and of the announcements.
-  static constexpr std::array<char, 4> kMagic{'T', 'T', 'c', 1};
+  static constexpr std::array<char, 4> kMagic{'T', 'T', 'c', 2};
 
   /// Inner handles are mostly zeros, and two of one device are mostly alike. Throws Error(incompatible) for others.
   static Handle pack(const ByClass<InnerHandle>& inner);

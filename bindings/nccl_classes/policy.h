@@ -18,6 +18,8 @@ class ClassPolicy {
   /// All of its slices have completed.
   virtual void on_drained(Time now) = 0;
   virtual BlockClasses choose(uint64_t block) = 0;
+  /// The next slice has this size, and begins a run that was chosen to be low. Returns how many of that run may be.
+  virtual uint64_t confirm(Bytes /*size*/, Time /*now*/) { return UINT32_MAX; }
 };
 
 /// A sender lets no slice pass its low ones. Otherwise a window of fast slices would make up for a short head.

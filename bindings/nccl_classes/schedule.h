@@ -4,6 +4,7 @@
 #include <array>
 #include <cassert>
 #include <cstdint>
+#include <optional>
 
 #include "nccl/nccl_net.h"
 
@@ -24,14 +25,17 @@ inline constexpr uint64_t kBlockSlices = 64;
 class Schedule {
  public:
   bool knows_next() const { return next_ < known_blocks_ * kBlockSlices; }
-  Class next_class() const {
-    assert(knows_next());
-    return (blocks_[next_ / kBlockSlices % 2] >> next_ % kBlockSlices & 1) != 0 ? low : high;
-  }
+  Class next_class() const { return is_next_announced_low() && next_ < head_end_.value_or(UINT64_MAX) ? low : high; }
+  /// A run of low slices is only a prediction. As it begins, the sender says how many of them are still to be low.
+  bool next_begins_head() const { return is_next_announced_low() && !head_end_; }
+  void limit_head(uint64_t slices) { head_end_ = next_ + slices; }
   bool next_announces() const { return next_ % kBlockSlices == kBlockSlices - kMaxRequests; }
   /// Whether the block after that of the next slice is known.
   bool knows_following_block() const { return known_blocks_ > next_ / kBlockSlices + 1; }
-  void advance() { ++next_; }
+  void advance() {
+    if (!is_next_announced_low()) head_end_.reset();
+    ++next_;
+  }
 
   /// This is also the number of the block that add() takes.
   uint64_t known_blocks() const { return known_blocks_; }
@@ -43,7 +47,13 @@ class Schedule {
  private:
   static_assert(kMaxRequests < kBlockSlices);
 
+  bool is_next_announced_low() const {
+    assert(knows_next());
+    return (blocks_[next_ / kBlockSlices % 2] >> next_ % kBlockSlices & 1) != 0;
+  }
+
   uint64_t next_ = 0;
+  std::optional<uint64_t> head_end_;
   uint64_t known_blocks_ = 1;
   std::array<BlockClasses, 2> blocks_{};
 };

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/known_fault.h"
+
 namespace taketurns::nccl::classes {
 namespace {
 
@@ -20,6 +22,7 @@ class Heads : public testing::Test {
     now_ += pause;
     std::vector<int> places;
     for (int place = 0; place < std::ssize(sizes); ++place) {
+      if (schedule_.next_begins_head()) schedule_.limit_head(policy_.confirm(Bytes(sizes[place]), now_));
       if (schedule_.next_announces()) schedule_.add(policy_.choose(schedule_.known_blocks()));
       if (schedule_.next_class() == low) places.push_back(place);
       schedule_.advance();
@@ -95,6 +98,37 @@ TEST_F(Heads, FindTheirPlaceAgainAfterSmallMessages) {
   }
 }
 
+class HeadsWithARareCollective : public Heads, public testing::WithParamInterface<std::tuple<int, int, int>> {};
+
+TEST_P(HeadsWithARareCollective, NeverFallOnAnotherBurst) {
+  const auto [count, size, second_count] = GetParam();
+  for (int i = 1; i <= 60; ++i) {
+    const size_t first = send(Sizes(960, kSlice)).size();
+    EXPECT_THAT(first, i == 9 ? testing::Matcher<size_t>(40) : testing::Le(40)) << i;
+    if (i % 10 == 0) {
+      EXPECT_LE(send(Sizes(count, size), 10ms).size(), count / 24) << i;
+    }
+    EXPECT_LE(send(Sizes(second_count, kSlice), 30ms).size(), second_count / 24) << i;
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Of, HeadsWithARareCollective,
+                         testing::Combine(testing::Values(2, 14, 254), testing::Values(16, kSlice / 4),
+                                          testing::Values(5, 28, 200)));
+
+TEST_F(Heads, DoNotFallOnTheTailOfABurstThatHasGrown) {
+  repeat(10, usual_);
+  Sizes logged = usual_;
+  logged.insert(logged.begin() + 90, 14, 16);
+  EXPECT_THAT(send(logged), ElementsAre(0, 1, 2, 3));
+  repeat(10, usual_);
+  EXPECT_THAT(send(Sizes(104, kSlice)), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(Heads, SpareASmallBurstOfSmallSlices) {
+  repeat(10, usual_);
+  EXPECT_THAT(send(Sizes(14, kSlice / 4)), IsEmpty());
+}
+
 class HeadsWithALog : public Heads, public testing::WithParamInterface<int> {};
 
 TEST_P(HeadsWithALog, KeepTheBoundThoughEveryOtherBurstHasSmallMessages) {
@@ -120,7 +154,7 @@ TEST_F(Heads, EndWhenTheSameBytesComeInOtherSlices) {
     coarse.resize(25 + i % 2, 8);
     over_the_bound += send(coarse).size() > 1 ? 1 : 0;
   }
-  EXPECT_EQ(over_the_bound, 1);  // That head was announced before the change.
+  EXPECT_EQ(over_the_bound, 0);
 }
 
 TEST_F(Heads, FallOnASmallBurstOfACycleOnlyOnce) {
@@ -128,6 +162,11 @@ TEST_F(Heads, FallOnASmallBurstOfACycleOnlyOnce) {
     repeat(9, usual_);
     EXPECT_EQ(send(Sizes(5, kSlice)).size(), round == 0 ? 4 : 0) << round;
   }
+}
+
+TEST_F(Heads, OpenBugTakeTooMuchOfABurstThatEndsSoonerThanPredicted) {
+  repeat(10, usual_);
+  expect_known_fault(send(Sizes(24, kSlice)).size() > 1, "over a 24th of the burst was in the low class");
 }
 
 TEST_F(Heads, FollowALastingChange) {

@@ -70,6 +70,7 @@ struct Flow {
   bool is_held() const { return is_held_back(schedule.next_class(), queues[low].slices.size()); }
 
   void start_slice(double size, double now) {
+    if (schedule.next_begins_head()) schedule.limit_head(policy.confirm(Bytes(1) * (size * kBytesPerSecond), at(now)));
     if (schedule.next_announces()) schedule.add(yields ? policy.choose(schedule.known_blocks()) : 0);
     low_slices += schedule.next_class() == low ? 1 : 0;
     queues[schedule.next_class()].slices.push_back(started++);

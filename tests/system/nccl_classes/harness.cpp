@@ -15,6 +15,7 @@ class RandomPolicy final : public ClassPolicy {
     const std::array<BlockClasses, 4> kinds{draws(), draws(), ~0ULL << below(64), ~0ULL >> below(64)};
     return kinds[below(kinds.size())];
   }
+  uint64_t confirm(Bytes size, Time now) override { return below(4) == 0 ? below(4) : ClassPolicy::confirm(size, now); }
 };
 
 uint8_t byte_at(const Traffic::Slice& slice, size_t offset) { return (slice.seed + offset) * 0x9e3779b97f4a7c15 >> 56; }
