@@ -14,7 +14,7 @@ The endpoint welcomed its own Hello, and took its own list of addresses for the 
 
 ## Fix
 
-A flow takes no list of addresses from its own endpoint. A session that a path relays to a third endpoint with the key can still learn that one's addresses, which was not tried.
+A flow takes no list of addresses from its own endpoint. [A wider rule](relayed-hello-made-a-lasting-session.md) has since replaced this one.
 
 ## Cost
 

@@ -11,6 +11,8 @@ namespace {
 
 // Flows find a dead NIC by its silence, so this bounds only how late a repair is seen.
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+// Nothing acknowledges an announcement, and a NIC that has just come up may drop the first.
+constexpr int kAnnouncements = 3;
 
 std::string change_to(NicState state) {
   constexpr const char* kChanges[] = {"is up", "gets no answer", "has no address", "is down", "does not exist"};
@@ -32,23 +34,35 @@ NicTable::NicTable(Network& network, Clock& clock, EventLog& events, SharedState
 }
 
 // Every NIC's best address comes before any second one, since a packet may not have room for all.
-void NicTable::read() {
+bool NicTable::read() {
   ++generation_;
-  for (size_t index = 0; index < size(); ++index) nics_[index].status = network_.nics()[index];
-  addresses_.clear();
+  bool has_new_state = false;
+  for (size_t index = 0; index < size(); ++index) {
+    const NicStatus& status = network_.nics()[index];
+    has_new_state |= std::exchange(nics_[index].status, status).state != status.state;
+  }
+  const AddressList earlier = std::exchange(addresses_, {});
   for (size_t rank = 0, before = SIZE_MAX; std::exchange(before, addresses_.size()) != addresses_.size(); ++rank) {
     for (const NicIndex index : fastest_first(network_.nics())) {
       const std::vector<Address>& own = nics_[index].status.addresses;
       if (rank < own.size()) addresses_.push_back({index, own[rank]});
     }
     claims_ = addresses_;
-    if (addresses_.size() == 1) return addresses_.clear();
+    if (addresses_.size() == 1) {
+      addresses_.clear();
+      return false;
+    }
   }
+  return !addresses_.empty() && (has_new_state || addresses_ != earlier);
 }
 
 void NicTable::poll() {
   poll_.set(clock_.now() + kPollInterval);
-  if (network_.refresh_nics()) read();
+  if (network_.refresh_nics() && read()) announcements_left_ = kAnnouncements;
+  if (announcements_left_ > 0 && on_news_) {
+    --announcements_left_;
+    on_news_();
+  }
   for (Entry& nic : nics_) {
     const NicState state = nic.status.state;
     if (state != NicState::up || nic.logged != NicState::silent) log_state(nic, state, change_to(state));

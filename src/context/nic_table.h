@@ -38,6 +38,10 @@ class NicTable {
 
   std::vector<NicStatistics> statistics() const;
 
+  /// It is called a few times after addresses() or the set of NICs that are up has changed.
+  void on_news(std::function<void()> action) { on_news_ = std::move(action); }
+  bool is_up(NicIndex nic) const { return nics_[nic].status.state == NicState::up; }
+
  private:
   struct Entry {
     NicStatus status;
@@ -47,7 +51,8 @@ class NicTable {
     Bytes received;
   };
 
-  void read();
+  /// Returns whether there is news for the peers.
+  bool read();
   void poll();
   void log_state(Entry& nic, NicState state, const std::string& what);
 
@@ -60,6 +65,8 @@ class NicTable {
   AddressList claims_;
   std::set<Address> silent_hosts_;  // The peers' addresses that have been logged as silent, without ports.
   uint32_t generation_ = 0;
+  std::function<void()> on_news_;
+  int announcements_left_ = 0;
   Timer poll_;
 };
 

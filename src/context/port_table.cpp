@@ -56,7 +56,8 @@ void PortTable::on_sent(PortIndex port) {
 void PortTable::on_reply(PortIndex port) { ports_[port].last_reply = clock_.now(); }
 
 void PortTable::replace_if_useless(PortIndex port) {
-  if (ports_[port].last_reply < clock_.now() - kReplacementInterval) replace(port, next_replacement_);
+  if (ports_[port].last_reply < clock_.now() - kReplacementInterval)
+    replace(port, last_replacement_, kReplacementInterval);
 }
 
 void PortTable::replace_in_silence(PortIndex port) {
@@ -72,15 +73,18 @@ void PortTable::replace_in_silence(PortIndex port) {
   close(port);
 }
 
-PortIndex PortTable::fresh_port() {
-  const auto last = static_cast<PortIndex>(size() - 1);
-  replace(last, next_fresh_port_);
-  return last;
+// It takes the last of the ports that serve no flow, since one that does may be the only way to that flow's peer.
+PortIndex PortTable::fresh_port(Duration max_age) {
+  auto port = static_cast<PortIndex>(size() - 1);
+  while (port != kListeningPort && ports_[port].last_reply >= clock_.now() - kReplacementInterval) --port;
+  if (port == kListeningPort) port = static_cast<PortIndex>(size() - 1);
+  replace(port, last_fresh_port_, max_age);
+  return port;
 }
 
-void PortTable::replace(PortIndex port, Time& allowed_from) {
-  if (!ports_[port].is_open || clock_.now() < allowed_from) return;
-  allowed_from = clock_.now() + kReplacementInterval;
+void PortTable::replace(PortIndex port, Time& last_done, Duration interval) {
+  if (!ports_[port].is_open || last_done > clock_.now() - interval) return;
+  last_done = clock_.now();
   ++replaced_;
   close(port);
 }

@@ -42,9 +42,9 @@ class PortTable {
   /// Replaces a port of a flow to which none gets through. An endpoint with few ports may thus try as many at once as
   /// it would usually have. Other flows keep their ports, but for the last, if another one works.
   void replace_in_silence(PortIndex port);
-  /// Reopens the last port under a new number, at most once a second, and returns it. This gets past a NAT whose
-  /// entries for the other ports still lead to a peer's old address.
-  PortIndex fresh_port();
+  /// Reopens a port under a new number and returns it, unless that was last done within `max_age`. This gets past dead
+  /// paths, and past a NAT whose entries for the other ports still lead to a peer's old address.
+  PortIndex fresh_port(Duration max_age = std::chrono::seconds(1));
 
  private:
   struct Port {
@@ -56,7 +56,7 @@ class PortTable {
 
   int share_among(int flows) const { return std::min(size(), std::max(kPairBudget / std::max(flows, 1), kMinPerFlow)); }
   void close(PortIndex port);
-  void replace(PortIndex port, Time& allowed_from);
+  void replace(PortIndex port, Time& last_done, Duration interval);
   void sweep();
 
   Network& network_;
@@ -69,8 +69,8 @@ class PortTable {
   int bulk_flows_ = 0;
   int bulk_flows_before_ = 0;
   uint64_t replaced_ = 0;
-  Time next_replacement_ = Time::min();
-  Time next_fresh_port_ = Time::min();
+  Time last_replacement_ = Time::min();
+  Time last_fresh_port_ = Time::min();
   Time searches_repaid_at_ = Time::min();  // Each replacement in silence moves this on by one interval.
   Timer sweep_;
 };

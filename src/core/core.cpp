@@ -56,6 +56,9 @@ class EndpointCore final : public Core {
         windows_(platform.network, context_.clock),
         local_(context_) {
     platform.crypto.randomize(std::as_writable_bytes(std::span(&last_id_, 1)));
+    context_.nics.on_news([this] {
+      for (auto& [id, session] : sessions_) session.announce_addresses();
+    });
   }
 
   Time now() const override { return context_.clock.now(); }
@@ -328,6 +331,7 @@ class EndpointCore final : public Core {
     const Rail& from = metadata.from;
     const Nonce& nonce = hello.header.initiator_nonce;
     if (hello.header.version != kWireVersion) {
+      if (hello.header.is_version_probe()) return;
       handshake.refuse_version(from, hello);
       return context_.events.record(LogLevel::warning, EventKind::session, from,
                                     [&] { return handshake.last_refusal(); });

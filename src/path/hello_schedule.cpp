@@ -18,6 +18,7 @@ constexpr Duration kMaxWaitWithSession = 80ms;
 constexpr Duration kFirstFreshPort = 500ms;
 constexpr Duration kMaxFreshPortWait = 4s;
 constexpr Duration kPreferenceTime = 500ms;
+constexpr uint32_t kAttemptsPerVersionProbe = 12;
 
 }  // namespace
 
@@ -28,10 +29,8 @@ void HelloSchedule::prefer(PortIndex port, Time now) {
 
 HelloSchedule::Attempt HelloSchedule::next(Time now, bool has_session) {
   const uint32_t earlier = attempts_++;
-  if (earlier == 0) {
-    began_ = now;
-    next_fresh_port_ = now + kFirstFreshPort;
-  }
+  if (earlier == 0) began_ = now;
+  if (all_attempts_++ == 0) next_fresh_port_ = now + kFirstFreshPort;
   const Duration silence = now - began_;
   const Duration longest = has_session ? kMaxWaitWithSession : kMaxWait;
   const Duration wait = std::min(silence + kFirstWait, std::clamp(silence / kWaitsPerSilence, kUsualWait, longest));
@@ -39,15 +38,16 @@ HelloSchedule::Attempt HelloSchedule::next(Time now, bool has_session) {
   // Several ports are used, because a firewall may pass only the listening port, or that port's path may be dead. The
   // wait is jittered so that Hellos do not meet the same full queue each time.
   Attempt attempt{.uses_listening_port = earlier % 2 == 0 || others == 0,
+                  .probes_version = all_attempts_ % kAttemptsPerVersionProbe == 0,
                   .wait = wait * 3 / 4 + random_.up_to(wait / 2)};
-  if (now < preferred_until_) {
+  if (now < preferred_until_ && earlier % 2 == 0) {
     attempt.other_port = preferred_;
     return attempt;
   }
   // At the longest wait, the listening port and the others take turns.
   if (earlier == 0 || others == 0 || (wait == kMaxWait && attempt.uses_listening_port)) return attempt;
   if (now >= next_fresh_port_) {
-    next_fresh_port_ = now + std::min(silence, kMaxFreshPortWait);
+    next_fresh_port_ = now + std::clamp(silence, kFirstFreshPort, kMaxFreshPortWait);
     attempt.other_port = ports_.fresh_port();
   } else {
     attempt.other_port = static_cast<PortIndex>(1 + other_ports_tried_++ % others);

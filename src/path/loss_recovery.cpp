@@ -167,7 +167,8 @@ void LossRecovery::on_range(PacketNumber begin, PacketNumber end, Time now) {
       const uint32_t from = std::countr_zero(newly_received);
       const uint32_t to = from + std::countr_one(newly_received >> from);
       newly_received &= ~bits_below(to);
-      if (const SentPacket packets = settle(run, from, to); packets.is_data()) observer_.on_received(packets);
+      const SentPacket packets = settle(run, from, to);
+      packets.is_data() ? observer_.on_received(packets) : observer_.on_frames_settled(packets, true);
     }
   }
 }
@@ -214,7 +215,10 @@ void LossRecovery::declare_lost(Run& run, uint64_t which) {
   for (; which != 0; which &= which - 1) {
     const uint32_t at = std::countr_zero(which);
     const SentPacket packet = settle(run, at, at + 1);
-    if (!packet.is_data()) continue;
+    if (!packet.is_data()) {
+      observer_.on_frames_settled(packet, false);
+      continue;
+    }
     if (!packet.urgent) lost_.push_back({run.first + at, packet.sent});
     reorder_window_ -= reorder_window_ / 64;  // Each loss narrows the window that spurious losses widened.
     observer_.on_lost(packet);

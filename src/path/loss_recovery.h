@@ -58,6 +58,8 @@ class LossRecovery {
     virtual void on_received(const SentPacket& packets) = 0;
     /// Lost packets are reported one at a time.
     virtual void on_lost(const SentPacket& packet) = 0;
+    /// A control packet has been received or lost. The calls above are only about data.
+    virtual void on_frames_settled(const SentPacket& /*packet*/, bool /*has_arrived*/) {}
     /// A packet of bulk data that was declared lost has arrived after all.
     virtual void on_spurious_loss(Time sent) = 0;
     /// How much longer an overtaken packet is awaited, because only those of other rails have overtaken it.

@@ -99,6 +99,17 @@ void MtuDiscovery::on_lost(const SentPacket& packet) {
   start_probing(Goal::confirm_size, current_);
 }
 
+void MtuDiscovery::confirm(PortIndex port) {
+  if (probing_.goal == Goal::confirm_size || current_ <= kIpv4Minimum) return;
+  probed_port_ = port;
+  start_probing(Goal::confirm_size, current_);
+}
+
+void MtuDiscovery::retry_soon() {
+  stop_probing();
+  next_retry_ = context_.clock.now();
+}
+
 // The probe is sent from the timer, because the caller may be iterating over the records of sent packets.
 void MtuDiscovery::start_probing(Goal goal, Bytes size) {
   probing_ = {.goal = goal, .size = size};

@@ -38,6 +38,11 @@ class MtuDiscovery {
     return Bytes(packet.datagram_size) > current_ || (packet.segmented && !uses_gso_);
   }
 
+  /// Checks the current size on this port, which has lost a packet of that size and passed a small one.
+  void confirm(PortIndex port);
+  /// The path has been repaired, so a larger size is tried after the next batch.
+  void retry_soon();
+
   /// Call it after each batch of data.
   void on_sent();
   void on_ack(const Ack& ack);

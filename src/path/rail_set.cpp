@@ -21,6 +21,8 @@ constexpr size_t kRailsPerSearch = 4;
 constexpr Duration kMaxSearchInterval = 100ms;
 // Congestion seldom takes this many whole batches in a row from one rail.
 constexpr int kLostBatches = 3;
+// Nor does it take every packet of some size in this many round trips.
+constexpr int kFailingRounds = 3;
 // A busy host or a full queue often sets a rail aside for a moment, which is not worth logging.
 constexpr Duration kLogAfter = 250ms;
 constexpr int kMissedToLog = 4;
@@ -28,6 +30,10 @@ constexpr int kMissedToLog = 4;
 constexpr Duration kTimeToResolve = 3s;
 
 }  // namespace
+
+bool RailSet::Member::is_failing() const { return losses.rounds >= kFailingRounds; }
+
+bool RailSet::Member::needs_full_probe() const { return is_failing() || lost_batches == kLostBatches; }
 
 Rate RailSet::rate_of(Context& context, const Rail& rail) {
   const Rate stated = context.settings.nic_rate;
@@ -55,8 +61,7 @@ RailSet::RailSet(Context& context, Owner& owner, const PathEstimate& estimate, c
   members_.push_back({.rail = first, .state = State::working, .rate = rate_});
   members_[0].carrier = std::make_unique<Carrier>(*this, 0, port);
   nics_.set(Nic::index_of(first.nic));
-  const AddressBook::Entry& known = context.peers.find(dialled);
-  set_addresses(known.listed.empty() ? known.introduced : known.listed);
+  read_addresses();
 }
 
 Bytes RailSet::largest_packet() const {
@@ -94,7 +99,9 @@ Duration RailSet::length(PathId path) const {
   return carrier != nullptr ? carrier->ports.length(path.port) : Duration{};
 }
 
-void RailSet::set_addresses(const AddressList& addresses) {
+void RailSet::read_addresses() {
+  const AddressBook::Entry& known = context_.peers.find(dialled_);
+  const AddressList& addresses = known.listed.empty() ? known.introduced : known.listed;
   is_plural_ |= context_.nics.size() > 0 || !addresses.empty();
   if (addresses == addresses_) return;
   addresses_ = addresses;
@@ -173,7 +180,8 @@ void RailSet::take_up(RailIndex rail, PortIndex port) {
   if (member.state == State::untried || member.is_logged) member.rate = rate_of(context_, member.rail);
   member.state = State::working;
   if (member.probes <= 1 && member.lost_batches == kLostBatches) balance_.distrust(rail);
-  member.lost_batches = 0;
+  if (member.full_probes > 1) member.carrier->mtu.retry_soon();
+  member.lost_batches = member.full_probes = 0;
   member.last_settled = context_.clock.now();
   member.is_logged = false;
   context_.nics.on_rail_answered(member.rail);
@@ -223,6 +231,13 @@ void RailSet::probe(RailIndex rail) {
   owner_.send_path_probe({rail, static_cast<PortIndex>(port)}, member.token);
 }
 
+// If an earlier one was lost, the rail may only have a lower MTU now.
+void RailSet::probe_in_full(PathId path) {
+  Member& member = members_[path.rail];
+  if (member.full_probes++ > 0) member.carrier->mtu.confirm(path.port);
+  owner_.send_full_probe(path, member.full_token());
+}
+
 void RailSet::explore_rails(bool has_bulk) {
   if (has_bulk && !std::exchange(has_had_bulk_, true)) next_exploration_ = Time::min();
   if (!has_had_bulk_ && members_.size() == 1) return;
@@ -249,11 +264,26 @@ std::vector<Rail> RailSet::validate() {
   return rails;
 }
 
+// Returns false if it needs another rail for that, and packets have lately been lost.
+bool RailSet::leave_failing_rails() {
+  const auto is_failing = [this](RailIndex rail) { return members_[rail].is_failing(); };
+  if (std::ranges::all_of(in_use_, is_failing)) {
+    const Time long_ago = context_.clock.now() - kEagerTime;
+    return std::ranges::all_of(in_use_, [&](RailIndex rail) { return members_[rail].losses.round_began < long_ago; });
+  }
+  const bool moves_control = is_failing(control_);
+  for (Member& member : members_) {
+    if (member.state == State::working && member.is_failing()) set_aside(member);
+  }
+  if (moves_control) owner_.on_control_moved(context_.clock.now() - kEagerTime);
+  return true;
+}
+
 // Acks take the rail of the last packet to arrive, so even a healthy rail may need a probe to get one of its own.
 void RailSet::review() {
   const Time now = context_.clock.now();
   const Duration patience = timeout();
-  Time silent_since = kNever;
+  Time silent_since = leave_failing_rails() ? kNever : members_[control_].failing_since;
   for (size_t index = 0; index < members_.size(); ++index) {
     Member& member = members_[index];
     const Time since = member.unanswered_since;
@@ -316,15 +346,23 @@ void RailSet::on_reply(const Rail& from, PortIndex port) {
 }
 
 void RailSet::on_echo(uint64_t token) {
-  const auto member = std::ranges::find(members_, token, &Member::token);
-  if (token == 0 || member == members_.end()) return;
+  const auto member = std::ranges::find_if(members_, [token](const Member& each) {
+    return each.token != 0 && (token == each.token || token == each.full_token());
+  });
+  if (member == members_.end()) return;
   replied_.rail = static_cast<RailIndex>(member - members_.begin());
   if (member->state == State::working) return;
-  // A spare takes over only from rails that are all overdue.
   const Time overdue = context_.clock.now() - timeout();
   const auto is_overdue = [&](RailIndex rail) { return members_[rail].unanswered_since <= overdue; };
+  const auto is_useless = [&](RailIndex rail) { return is_overdue(rail) || members_[rail].is_failing(); };
   const bool is_spare = member->reach < members_[control_].reach;
-  if (is_spare && !std::ranges::all_of(in_use_, is_overdue)) return;
+  if (is_spare && !std::ranges::all_of(in_use_, is_useless)) return;
+  if (token == member->full_token()) {
+    member->losses = {};
+  } else if (member->needs_full_probe() && !std::ranges::all_of(in_use_, is_overdue)) {
+    // A rail that passes only small packets is better than none. Otherwise this echo does not count as an answer.
+    return probe_in_full({std::exchange(replied_.rail, kNoRail), replied_.port});
+  }
   const Time since = members_[control_].unanswered_since;
   const bool moves_control = is_overdue(control_);
   if (!member->carrier) member->carrier = std::make_unique<Carrier>(*this, replied_.rail, replied_.port);
@@ -333,6 +371,7 @@ void RailSet::on_echo(uint64_t token) {
     next_exploration_ = Time::min();
   }
   take_up(replied_.rail, replied_.port);
+  review_.set_now();
   if (!moves_control) return;
   control_ = replied_.rail;
   owner_.on_control_moved(since);
@@ -368,6 +407,7 @@ void RailSet::on_received(const SentPacket& packets) {
   Member& member = members_[packets.rail];
   member.carrier->mtu.on_received(packets);
   member.carrier->ports.on_received(packets);
+  on_settled(packets, true);
   if (!packets.urgent) balance_.on_settled(packets.rail, Bytes(packets.size));
   member.last_arrived = std::max(member.last_arrived, packets.sent);
   if (packets.sent < member.last_settled) return;
@@ -375,7 +415,21 @@ void RailSet::on_received(const SentPacket& packets) {
   member.last_settled = packets.sent;
 }
 
+// A loss says nothing of its rail unless the peer has answered since.
+void RailSet::on_settled(const SentPacket& packet, bool has_arrived) {
+  if (!is_plural_) return;
+  Member& member = members_[packet.rail];
+  const Bytes mtu = member.carrier->mtu.current();
+  if (has_arrived)
+    return member.losses.end_if_matched(Bytes(packet.datagram_size) < mtu ? packet.datagram_size : UINT32_MAX);
+  if (member.state != State::working || last_answer_ <= packet.sent || Bytes(packet.datagram_size) > mtu) return;
+  const int rounds = member.losses.add(packet.datagram_size, packet.sent, context_.clock.now());
+  if (rounds == kFailingRounds) member.failing_since = context_.clock.now();
+  if (rounds >= kFailingRounds) review_.set_now();
+}
+
 bool RailSet::on_lost(const SentPacket& packet) {
+  on_settled(packet, false);
   Member& member = members_[packet.rail];
   if (!packet.urgent) {
     balance_.on_settled(packet.rail, Bytes(packet.size));

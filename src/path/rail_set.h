@@ -18,7 +18,8 @@ struct PathId {
 ///
 /// A session begins on the rail of its handshake, and has no other unless either end has several NICs. Another rail
 /// carries nothing but small probes until the peer has echoed a secret from one of them. A rail that goes unanswered
-/// while another is answered is set aside until its next echo. See journal/many-nics.md.
+/// while another is answered is set aside until its next echo. One that was set aside for its losses must echo a probe
+/// of full size too. See journal/many-nics.md.
 class RailSet {
  public:
   class Owner {
@@ -26,6 +27,8 @@ class RailSet {
     virtual ~Owner() = default;
     /// Sends a PathProbe, which asks for an echo unless `token` is zero.
     virtual void send_path_probe(PathId path, uint64_t token) = 0;
+    /// The same, padded to the rail's MTU.
+    virtual void send_full_probe(PathId path, uint64_t token) = 0;
     /// As in MtuDiscovery::Prober.
     virtual PacketNumber send_size_probe(PathId path, Bytes size, int count) = 0;
     virtual Duration reply_time() const = 0;
@@ -75,8 +78,8 @@ class RailSet {
   /// A further part, which is too short to treat as a detour. See PortLength.
   Duration length(PathId path) const;
 
-  /// Takes the peer's latest list.
-  void set_addresses(const AddressList& addresses);
+  /// Takes the peer's latest list from the AddressBook.
+  void read_addresses();
   /// Probes a rail that is not in use, if one is due. Call it before sending anything else.
   void explore(bool has_bulk) {
     if (is_plural_) explore_rails(has_bulk);
@@ -94,6 +97,8 @@ class RailSet {
   void on_received(const SentPacket& packets);
   /// Returns false if the rail seems dead, so that the loss is no sign of congestion.
   bool on_lost(const SentPacket& packet);
+  /// Call this for a packet of frames, in place of those two.
+  void on_settled(const SentPacket& packet, bool has_arrived);
 
   void describe(FlowStatistics& statistics) const;
 
@@ -116,6 +121,11 @@ class RailSet {
   };
 
   struct Member {
+    /// Whether it keeps losing all packets of some size, although the peer answers.
+    bool is_failing() const;
+    bool needs_full_probe() const;
+    uint64_t full_token() const { return token ^ 2; }
+
     Rail rail;
     Reach reach = Reach::direct;
     State state = State::untried;
@@ -124,9 +134,12 @@ class RailSet {
     std::unique_ptr<Carrier> carrier;  // Null until it is first answered.
     Time unanswered_since = kNever;
     Time last_probe = Time::min();
-    int probes = 0;                   // Since it was last answered,
-    int missed = 0;                   // and those of them after which another rail was.
-    int lost_batches = 0;             // In a row.
+    int probes = 0;        // Since it was last answered,
+    int missed = 0;        // and those of them after which another rail was.
+    int lost_batches = 0;  // In a row.
+    int full_probes = 0;   // Since it was set aside.
+    LossRun losses;
+    Time failing_since;
     Time last_settled = Time::min();  // When the latest batch that has arrived or is lost was sent.
     Time last_arrived = Time::min();
     Time last_lost = Time::min();
@@ -142,6 +155,8 @@ class RailSet {
   void set_aside(Member& member);
   void explore_rails(bool has_bulk);
   void probe(RailIndex rail);
+  void probe_in_full(PathId path);
+  bool leave_failing_rails();
   void review();
   void search(Duration silence);
   Duration timeout() const;

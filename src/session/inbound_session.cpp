@@ -250,6 +250,17 @@ void InboundSession::append_session_frames() {
   }
 }
 
+void InboundSession::announce_addresses() {
+  if (is_closed_) return;
+  list_addresses_at_ = Time::min();
+  FrameWriter frames;
+  frames.add(Addresses{encode_addresses(context_.nics.addresses(), Addresses::kMaxSize)});
+  for (size_t index = 0; index < context_.nics.size(); ++index) {
+    const auto nic = static_cast<NicIndex>(index);
+    if (context_.nics.is_up(nic)) transmit(frames.bytes(), {reply_to_.peer(), nic});
+  }
+}
+
 void InboundSession::transmit(ByteSpan frames, const Rail& to) {
   Network& network = context_.platform.network;
   const size_t size =

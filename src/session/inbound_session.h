@@ -25,6 +25,9 @@ class InboundSession final : public InboxTable, private OpenTask::Owner {
   void end_batch() {
     if (!openings_.empty()) submit_gathered();
   }
+  /// Sends the endpoint's addresses by each of its NICs. The initiator may know none that still works, and then cannot
+  /// ask for them.
+  void announce_addresses();
 
  private:
   void send_grant(Duration repeat_after);

@@ -114,8 +114,10 @@ void Invitations::on_invitation(const Address& from, PortIndex port, const Hands
 
 void Invitations::on_query(const Address& from, const HandshakePacket& query) {
   if (std::ranges::count_if(unanswered_flows_for(query), &OutboundFlow::on_port_query) == 0) return;
-  for (int index = 0; index < std::min(kOffersPerQuery, context_.ports.share() - 1); ++index) {
-    const PortIndex port = other_port(kOffersPerQuery, index).value();
+  // The last offer is of a new port in each round, since the paths of all the others may be dead.
+  for (int left = std::min(kOffersPerQuery, context_.ports.share() - 1); left > 0; --left) {
+    const PortIndex port =
+        left == 1 ? context_.ports.fresh_port(kRound * 3 / 4) : other_port(kOffersPerQuery - 1, left).value();
     context_.ports.on_sent(port);
     if (const std::optional<uint16_t> number = context_.platform.network.number_of(port, from))
       send(kind::kPortOffer, kListeningPort, from, query.header.token, *number);

@@ -127,6 +127,7 @@ void OutboundFlow::connect() {
   if (attempt.other_port) send_hello(*attempt.other_port);
   greet_fallback(attempt);
   if (is_repeat) greet_other_rails(attempt);
+  if (attempt.probes_version) greet(*destination_.address(), {hello_.header.as_version_probe()}, attempt);
   connect_timer_.set(context_.clock.now() + attempt.wait + context_.clock.patience());
 }
 
@@ -267,13 +268,6 @@ bool OutboundFlow::on_handshake(const Rail& from, PortIndex port, const Handshak
     burst_part_.receiver = reply.responder;
     const Address& dialled = *destination_.address();
     const Rail rail = hello_rail_.value_or(Rail(dialled, from.nic));
-    const AddressList listed = decode_addresses(reply.addresses, dialled.port);
-    // A Hello may have been replayed to another endpoint with this key, whose addresses would keep the session alive.
-    const auto is_greeted = [&](const NicAddress& each) { return each.address.host == rail.host; };
-    const bool is_peers = reply.responder != handshake().identity() &&
-                          (from.host == rail.host || std::ranges::any_of(listed, is_greeted));
-    // A peer with one NIC left lists none, but that one must be remembered.
-    if (is_peers && (!listed.empty() || rail.host == dialled.host)) context_.peers.on_listed(dialled, listed);
     udp_.emplace(context_, dialled, rail, port, reply, *secret, outboxes_, burst_part_, totals_);
     begin(*udp_, FlowTransport::udp, theirs.token, reply.responder);
   }
@@ -387,7 +381,9 @@ void OutboundFlow::on_frame(const Frame& frame) {
           if (Outbox* outbox = outboxes_.find(body.binding)) {
             outbox->on_frame(body);
             outboxes_.mark_ready(*outbox);
-            if (outbox->has_answer()) destination_.stay();
+            if (!outbox->has_answer()) return;
+            destination_.stay();
+            if (udp_) udp_->confirm_peer();
           } else if (ends_an_attachment(frame)) {
             closed_senders_.on_reply(body.binding);
           }

@@ -41,7 +41,8 @@ OutboundSession::OutboundSession(Context& context, const Address& peer, const Ra
       writer_(context, responder_session_, sealer_, recovery_, totals),
       timer_(context.clock, [this] { on_timer(); }),
       base_rtt_timer_(context.clock, [this] { send_base_rtt_probe(); }) {
-  is_with_itself_ = welcome.responder == context.handshake.identity();
+  // A peer with one NIC left lists none, but that one must be remembered.
+  if (!welcome.addresses.empty() || rail.host == peer.host) on_listed(decode_addresses(welcome.addresses, peer.port));
 }
 
 OutboundSession::~OutboundSession() { context_.nic.withdraw(*this); }
@@ -83,11 +84,23 @@ void OutboundSession::on_overflows(const Overflows& overflows) {
 }
 
 void OutboundSession::on_addresses(const Addresses& addresses) {
-  if (latest_reply_ < addresses_reply_ || is_with_itself_) return;
+  if (latest_reply_ < addresses_reply_) return;
   addresses_reply_ = latest_reply_;
-  const AddressList list = decode_addresses(addresses.list, peer_.port);
-  context_.peers.on_listed(peer_, list);
-  rails_.set_addresses(list);
+  on_listed(decode_addresses(addresses.list, peer_.port));
+}
+
+void OutboundSession::on_listed(AddressList list) {
+  const auto is_greeted = [this](const NicAddress& each) { return each.address.host == rails_[0].host; };
+  untaken_list_ = std::move(list);
+  if (responder_ == Responder::peer || std::ranges::any_of(*untaken_list_, is_greeted)) confirm_peer();
+}
+
+void OutboundSession::confirm_peer() {
+  responder_ = Responder::peer;
+  if (!untaken_list_) return;
+  context_.peers.on_listed(peer_, *untaken_list_);
+  untaken_list_.reset();
+  rails_.read_addresses();
 }
 
 void OutboundSession::on_ack(const Ack& ack, Time arrived) {
@@ -185,13 +198,30 @@ Duration OutboundSession::blocked_for(const LostData& lost) const {
   return passage_.blocked_for({lost.first_sent, datagram, lost.paused_by_last});
 }
 
-PacketNumber OutboundSession::send_size_probe(PathId path, Bytes size, int count) {
+void OutboundSession::on_frames_settled(const SentPacket& packet, bool has_arrived) {
+  if (packet.datagram_size > 0) rails_.on_settled(packet, has_arrived);
+}
+
+void OutboundSession::send_padded_probes(PathId path, uint64_t token, Bytes size, int count) {
+  FrameWriter probe;
+  probe.add(PathProbe{token});
   std::vector<std::byte> frames(size.count() - network_overhead(rails_[path.rail]) - kControlOverhead);
   // The zeros that follow the long Padding frame decode as empty Padding frames.
-  constexpr size_t kRoomForHeaders = 8;
-  const std::vector<std::byte> padding(frames.size() - kRoomForHeaders);
-  Encoder{frames}(uint64_t{PathProbe::kType}, ByteSpan(), uint64_t{Padding::kType}, ByteSpan(padding));
+  constexpr size_t kRoomForHeader = 6;
+  const std::span rest(std::ranges::copy(probe.bytes(), frames.begin()).out, frames.end());
+  const std::vector<std::byte> padding(rest.size() - kRoomForHeader);
+  Encoder{rest}(uint64_t{Padding::kType}, ByteSpan(padding));
   transmit_frames(path, frames, true, count);
+}
+
+void OutboundSession::send_full_probe(PathId path, uint64_t token) {
+  MtuDiscovery& mtu = rails_.mtu(path.rail);
+  send_padded_probes(path, token, mtu.current(), 1);
+  mtu.on_sent();
+}
+
+PacketNumber OutboundSession::send_size_probe(PathId path, Bytes size, int count) {
+  send_padded_probes(path, 0, size, count);
   send_path_probe(path, 0);
   return recovery_.next_number() - 1;
 }
@@ -226,12 +256,14 @@ void OutboundSession::close() {
 Time OutboundSession::transmit_frames(PathId path, ByteSpan frames, bool is_path_probe, int copies) {
   Network& network = context_.platform.network;
   const size_t length = frames.size() + kControlOverhead;
+  const auto datagram = static_cast<uint32_t>(length + network_overhead(rails_[path.rail]));
   for (int copy = 0; copy < copies; ++copy) {
     sealer_.seal_frames(responder_session_, recovery_.next_number(), frames,
                         network.batch_buffer().subspan(copy * length));
-    recovery_.on_packet_built({});
+    // Probes also go where they are expected to be lost, so they are not held against their rail.
+    recovery_.on_packet_built({.datagram_size = is_path_probe ? 0 : datagram});
   }
-  const Bytes size(copies * (length + network_overhead(rails_[path.rail])));
+  const Bytes size(int64_t{copies} * datagram);
   const Time sent = network.transmit(path.port, rails_[path.rail], copies * length, length);
   recovery_.on_sent({sent, control_.on_sent(FlowControl::Traffic::control, size, sent, rails_.nic_of(path.rail)), size,
                      path.port, is_path_probe, path.rail});

@@ -32,6 +32,9 @@ class OutboundSession final : public FlowSession,
   void on_overflows(const Overflows& overflows);
   void on_echo(const PathEcho& echo) { rails_.on_echo(echo.token); }
   void on_addresses(const Addresses& addresses);
+  /// Says that the responder is the endpoint that was meant, so its list of addresses counts. A path may have taken the
+  /// handshake to another one with the key, or back to this one, whose addresses would keep the session alive for good.
+  void confirm_peer();
   void request(ByteSpan frames) override;
   void probe_path(PortIndex port) { send_path_probe({rails_.control_rail(), port}, 0); }
   PortIndex working_port() { return rails_.for_control().port; }
@@ -57,16 +60,21 @@ class OutboundSession final : public FlowSession,
     granted,  ///< The window has just ended a pause, and may be good for one use only.
   };
 
+  enum class Responder : uint8_t { unconfirmed, peer };
+
   void on_can_send() override;
   void on_received(const SentPacket& packets) override;
   void on_lost(const SentPacket& packet) override;
+  void on_frames_settled(const SentPacket& packet, bool has_arrived) override;
   PacketNumber send_size_probe(PathId path, Bytes size, int count) override;
   void send_path_probe(PathId path, uint64_t token) override;
+  void send_full_probe(PathId path, uint64_t token) override;
   void on_nic_rate(Rate rate) override { control_.set_nic_rate(rate); }
   void on_control_moved(Time since) override;
   Duration patience_for(const SentPacket& packet) const override { return rails_.patience_for(packet); }
   void on_spurious_loss(Time sent) override { control_.on_spurious_loss(sent); }
 
+  void on_listed(AddressList list);
   void on_timing(const Ack& ack, const Ack::Timing& timing, Time arrived);
   /// Returns the sample's own delay, as FlowControl::on_timing() does.
   Duration take_sample(RailIndex rail, DelaySample sample);
@@ -74,6 +82,7 @@ class OutboundSession final : public FlowSession,
   /// run.
   void on_queue_changed(std::optional<Binding> stream);
   void detect_losses();
+  void send_padded_probes(PathId path, uint64_t token, Bytes size, int count);
   void request_from(PathId path, ByteSpan frames);
   Time transmit_frames(PathId path, ByteSpan frames, bool is_path_probe, int copies = 1);
   void probe_paths_if_due(RailIndex rail, bool has_much);
@@ -107,8 +116,8 @@ class OutboundSession final : public FlowSession,
   PacketNumber latest_reply_ = 0;  // The number of the reply that was opened last.
   PacketNumber window_reply_ = 0;  // The number of the reply that carried the current window.
   PacketNumber addresses_reply_ = 0;
-  // A path may have reflected the Hello. This endpoint's own addresses would then keep the session alive for good.
-  bool is_with_itself_ = false;
+  Responder responder_ = Responder::unconfirmed;
+  std::optional<AddressList> untaken_list_;
   std::vector<std::byte> last_request_;  // It is kept only if there may be another rail to repeat it on.
   Time last_request_sent_ = Time::min();
   uint32_t overflows_ = 0;

@@ -53,6 +53,17 @@ InterfaceIndex Egress::interface_toward(const Address& peer, Time now) {
   return known.interface;
 }
 
+InterfaceIndex Egress::exit_toward(const Address& peer, Time now) {
+  if (const InterfaceIndex named = interface_toward(peer, now); named != 0) return named;
+  Entry& known = entry_for(peer);
+  if (now >= known.ask_exit_again) {
+    const NetlinkSocketUse use(netlink_);
+    known.exit = routed_interface(peer, local_);
+    known.ask_exit_again = now + kNextHopMemory;
+  }
+  return known.exit;
+}
+
 std::optional<Address> Egress::routed_source(const Address& peer, Time now) {
   return interface_toward(peer, now) == 0 && own_ != 0 ? entry_for(peer).routed_source : std::nullopt;
 }

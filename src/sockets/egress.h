@@ -26,6 +26,8 @@ class Egress {
 
   /// The interface that a send must name, or zero.
   InterfaceIndex interface_toward(const Address& peer, Time now);
+  /// The interface by which a packet leaves, whether it is named or not. Zero if that is not known.
+  InterfaceIndex exit_toward(const Address& peer, Time now);
   /// The route's source address, if the peer's replies could not reach the endpoint's own. See is_filtered().
   std::optional<Address> routed_source(const Address& peer, Time now);
   /// As admits_toward().
@@ -35,6 +37,8 @@ class Egress {
   struct Entry {
     InterfaceIndex interface = 0;
     std::optional<Address> routed_source;
+    InterfaceIndex exit = 0;
+    Time ask_exit_again{};
     Time ask_interface_again{};
     Time ask_next_hop_again{};
   };

@@ -150,7 +150,11 @@ Reach reach_by(const Address& peer, const Address& from, InterfaceIndex own) {
 }
 
 InterfaceIndex egress_interface(const Address& peer, const Address& from) {
-  if (const InterfaceIndex own = interface_at(from); must_name_interface(peer, from, own)) return own;
+  const InterfaceIndex own = interface_at(from);
+  return must_name_interface(peer, from, own) ? own : routed_interface(peer, from);
+}
+
+InterfaceIndex routed_interface(const Address& peer, const Address& from) {
   const std::optional<NetlinkMessage> route = ask_route(peer, from, 0, 0);
   return route ? value_in<uint32_t>(route->find(RTA_OIF)).value_or(0) : 0;
 }

@@ -39,6 +39,8 @@ bool is_filtered(const Address& peer, const Address& from, InterfaceIndex own);
 /// How the interface `own`, which has the address `from`, reaches a peer on another host.
 Reach reach_by(const Address& peer, const Address& from, InterfaceIndex own);
 
+/// The interface that the routes choose, if the sender names none. Zero if there is no route.
+InterfaceIndex routed_interface(const Address& peer, const Address& from);
 /// The interface by which an endpoint at `from` sends to `peer`. Zero if there is no route.
 InterfaceIndex egress_interface(const Address& peer, const Address& from);
 

@@ -42,6 +42,7 @@ class SocketNetwork::LaneTransmitter final : public Transmitter {
     network_.in_lanes_ -= length_;
     if (network_.ports_.share(port_) == socket_) network_.may_hold_unsent_[port_] = true;
     socket_.reset();
+    prepared_.tx.outlet.reset();
   }
 
  private:
@@ -110,14 +111,22 @@ PortIndex SocketNetwork::socket_toward(const Address& peer, PortIndex port, Time
   return ports_.limit() == 1 ? ports_.twin_at(*source) : SourcePorts::routed_twin(port);
 }
 
+std::shared_ptr<UdpSocket> SocketNetwork::outlet_toward(const Address& peer, UdpSocket& source, InterfaceIndex named,
+                                                        Time now) {
+  if (!source.has_backed_up()) return nullptr;
+  return source.outlet(named != 0 ? named : egress_.exit_toward(peer, now), peer.is_ipv4());
+}
+
 SocketNetwork::Departure SocketNetwork::depart(PortIndex from, const Rail& rail, int dscp) {
   if (nics_) return depart_by_nic(from, rail, dscp);
   const Time now = std::chrono::steady_clock::now();
   const Address to = zones_.current(rail, now);
   from = socket_toward(to, from, now);
   UdpSocket* const source = ports_.find(from);
-  if (source == nullptr || !egress_.admits(*source, to, now)) return {};
-  return {source, from, to, {egress_.interface_toward(to, now), dscp}};
+  if (source == nullptr) return {};
+  std::shared_ptr<UdpSocket> outlet = outlet_toward(to, *source, 0, now);
+  if (!egress_.admits(outlet ? *outlet : *source, to, now)) return {};
+  return {source, from, to, {egress_.interface_toward(to, now), dscp, std::nullopt, std::move(outlet)}};
 }
 
 SocketNetwork::Departure SocketNetwork::depart_by_nic(PortIndex from, const Rail& rail, int dscp) {
@@ -126,17 +135,17 @@ SocketNetwork::Departure SocketNetwork::depart_by_nic(PortIndex from, const Rail
   HostNics::Way& way = nics_->way_of(to);
   if (is_link_local(to) && way.interface != 0) to.zone = way.interface;
   UdpSocket* const source = ports_.find(from);
-  if (source == nullptr || (rail.nic != kAnyNic && !way.source) ||
-      !admits_toward(to, way.source.value_or(Address()), way.interface, source->send_buffer_use(now),
-                     way.ask_next_hop_again, now)) {
-    return {};
-  }
+  if (source == nullptr || (rail.nic != kAnyNic && !way.source)) return {};
+  std::shared_ptr<UdpSocket> outlet = outlet_toward(to, *source, way.interface, now);
+  const double used = (outlet ? *outlet : *source).send_buffer_use(now);
+  if (!admits_toward(to, way.source.value_or(Address()), way.interface, used, way.ask_next_hop_again, now)) return {};
   TxOptions tx{way.interface, dscp, way.source ? std::optional(way.source->host) : std::nullopt};
   // A reply must come from the address that the peer wrote to, and a NIC may have several.
   const ReplySources::Host* const written_to = source->reply_source(to);
   if (written_to != nullptr && *written_to != tx.source && nics_->nic_at({*written_to, 0, to.zone}) == rail.nic)
     tx = rail.nic == kAnyNic ? TxOptions{.dscp = dscp} : TxOptions{way.interface, dscp, *written_to};
-  return {source, from, to.peer(), tx};
+  tx.outlet = std::move(outlet);
+  return {source, from, to.peer(), std::move(tx)};
 }
 
 Time SocketNetwork::send(PortIndex from, const Rail& rail, ByteSpan datagrams, size_t stride, int dscp) {

@@ -87,6 +87,7 @@ class SocketNetwork final : public Network {
 
   Departure depart(PortIndex from, const Rail& rail, int dscp);
   Departure depart_by_nic(PortIndex from, const Rail& rail, int dscp);
+  std::shared_ptr<UdpSocket> outlet_toward(const Address& peer, UdpSocket& source, InterfaceIndex named, Time now);
   PortIndex socket_toward(const Address& peer, PortIndex port, Time now);
   Time send(PortIndex from, const Rail& rail, ByteSpan datagrams, size_t stride, int dscp);
   std::optional<ReceivedBatch> completed(std::optional<ReceivedBatch> batch) const;

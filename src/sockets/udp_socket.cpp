@@ -11,8 +11,22 @@
 #include <climits>
 #include <random>
 
+#include "base/despite_exceptions.h"
+
 namespace taketurns {
 namespace {
+
+// A socket has backed up once this part of its buffer has been in use for this long.
+constexpr double kBacklogPart = 0.25;
+constexpr Duration kBacklogTime = std::chrono::milliseconds(20);
+// An interface that is created anew has another index, and leaves an idle outlet behind.
+constexpr size_t kMaxOutlets = 4 * kMaxNics;
+
+// Nobody sends to these reserved multicast groups, so a socket that is bound to one takes no packet from its port's
+// owner. Linux never uses such an address as a source.
+Address unused_group(bool is_ipv4, uint16_t port) {
+  return is_ipv4 ? Address::ipv4(INADDR_UNSPEC_GROUP, port) : Address{{0xff, 0x0e}, port};
+}
 
 bool set_option(const Descriptor& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
@@ -73,6 +87,7 @@ UdpSocket::UdpSocket(const Address& listen, Options options) : options_(std::mov
     throw errno_error("cannot use the interface " + device);
   }
 
+  if (options_.shares_port) set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
   compare_clocks(std::chrono::steady_clock::now());
   bind_to(listen);
   address_ = listen.with_port(local_address(socket_.get()).port);
@@ -121,6 +136,12 @@ uint32_t UdpSocket::overflows() const {
 }
 
 Bytes UdpSocket::unsent() const {
+  Bytes total = own_unsent();
+  for (const auto& [way, outlet] : outlets_) total += outlet->own_unsent();
+  return total;
+}
+
+Bytes UdpSocket::own_unsent() const {
   int bytes = 0;
   ioctl(socket_.get(), SIOCOUTQ, &bytes);
   return Bytes(bytes);
@@ -128,25 +149,46 @@ Bytes UdpSocket::unsent() const {
 
 double UdpSocket::send_buffer_use(Time now) {
   if (--sends_before_measuring_ < 0 || now >= measure_again_) {
-    send_buffer_use_ = unsent() / send_capacity();
+    send_buffer_use_ = own_unsent() / send_capacity();
     sends_before_measuring_ = 16;
     measure_again_ = now + std::chrono::milliseconds(10);
+    if (backlog_ == Backlog::none) backlog_since_ = now;
+    if (backlog_ != Backlog::lasting) {
+      backlog_ = send_buffer_use_ < kBacklogPart       ? Backlog::none
+                 : now < backlog_since_ + kBacklogTime ? Backlog::recent
+                                                       : Backlog::lasting;
+    }
   }
   return send_buffer_use_;
 }
 
-Origin UdpSocket::origin_for(const Address& to, TxOptions tx) const {
+std::shared_ptr<UdpSocket> UdpSocket::outlet(uint32_t interface, bool is_ipv4) {
+  if (const auto known = outlets_.find({interface, is_ipv4}); known != outlets_.end()) return known->second;
+  if (outlets_.size() == kMaxOutlets) outlets_.clear();
+  std::shared_ptr<UdpSocket> opened;
+  set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
+  despite_exceptions([&] {
+    Options options = options_;
+    options.shares_port = true;
+    opened = std::make_shared<UdpSocket>(unused_group(is_ipv4, address_.port), std::move(options));
+    outlets_[{interface, is_ipv4}] = opened;
+  });
+  set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 0);
+  return opened;
+}
+
+Origin UdpSocket::origin_for(const Address& to, const TxOptions& tx) const {
   return {.source = tx.interface != 0 ? &address_.host : reply_sources_.find(to),
           .interface = tx.interface,
           .dscp = tx.dscp};
 }
 
-bool UdpSocket::send(const Address& to, ByteSpan datagrams, size_t stride, TxOptions tx) {
+bool UdpSocket::send(const Address& to, ByteSpan datagrams, size_t stride, const TxOptions& tx) {
   const iovec piece{const_cast<std::byte*>(datagrams.data()), datagrams.size()};
   return send(to, {&piece, 1}, stride, tx);
 }
 
-bool UdpSocket::send(const Address& to, std::span<const iovec> pieces, size_t stride, TxOptions tx) {
+bool UdpSocket::send(const Address& to, std::span<const iovec> pieces, size_t stride, const TxOptions& tx) {
   PreparedSend prepared = prepare(to, tx);
   send_prepared(prepared, pieces, stride);
   finish(prepared);
@@ -154,18 +196,20 @@ bool UdpSocket::send(const Address& to, std::span<const iovec> pieces, size_t st
 }
 
 UdpSocket::PreparedSend UdpSocket::prepare(const Address& to, TxOptions tx) const {
+  if (tx.outlet && !tx.source && !is_wildcard(address_)) tx.source = address_.host;
   if (tx.source) return {to, tx.source, tx};
   const Origin origin = origin_for(to, tx);
   return {to, origin.source != nullptr ? std::optional(*origin.source) : std::nullopt, tx};
 }
 
 void UdpSocket::send_prepared(PreparedSend& prepared, std::span<const iovec> pieces, size_t stride) const {
-  const auto& [interface, dscp, named_source] = prepared.tx;
+  const auto& [interface, dscp, named_source, outlet] = prepared.tx;
+  const UdpSocket& sender = outlet ? *outlet : *this;
   const Origin origin{.source = prepared.source ? &*prepared.source : nullptr, .interface = interface, .dscp = dscp};
-  prepared.failure = send_batch(origin, prepared.to, pieces, stride);
+  prepared.failure = sender.send_batch(origin, prepared.to, pieces, stride);
   prepared.lost_source =
       prepared.source && !named_source && (prepared.failure == ENETUNREACH || prepared.failure == EINVAL);
-  if (prepared.lost_source) prepared.failure = send_batch({.dscp = dscp}, prepared.to, pieces, stride);
+  if (prepared.lost_source) prepared.failure = sender.send_batch({.dscp = dscp}, prepared.to, pieces, stride);
 }
 
 void UdpSocket::finish(const PreparedSend& prepared) {

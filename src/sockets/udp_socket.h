@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -31,11 +32,14 @@ struct ReceivedBatch {
   NicIndex nic = kAnyNic;
 };
 
+class UdpSocket;
+
 /// Options for sending one batch.
 struct TxOptions {
   uint32_t interface = 0;  ///< It needs a `source`, or a socket with one address. With zero, the route decides.
   int dscp = 0;
   std::optional<ReplySources::Host> source{};  ///< If the host has lost this address, the batch is dropped.
+  std::shared_ptr<UdpSocket> outlet{};         ///< See UdpSocket::outlet().
 };
 
 /// Other threads may call only send_prepared() and read().
@@ -52,6 +56,7 @@ class UdpSocket {
     bool may_fragment = true;            ///< If not, a datagram beyond the path's known MTU is refused.
     bool is_private = false;             ///< Whether forked children lose it; see Descriptor::open_private().
     bool any_family = false;             ///< Whether 0.0.0.0 stands for IPv6 too, as it always does with port 0.
+    bool shares_port = false;            ///< As SO_REUSEPORT.
     PortRange ports{};                   ///< Where to find a free port, if the address has none.
     std::function<ssize_t(int, const msghdr*, int)> send_message = ::sendmsg;  ///< Tests inject errors here.
   };
@@ -85,18 +90,24 @@ class UdpSocket {
   uint32_t overflows() const;
   /// What has been sent and still waits in this host, with the kernel's bookkeeping of about 1 KB for each batch.
   Bytes unsent() const;
-  /// The limit on unsent().
+  /// The limit on unsent(), for this socket and for each of its outlets.
   Bytes send_capacity() const { return Bytes(send_capacity_); }
   /// Returns the fraction of the send buffer in use. Call it for each send. It asks the kernel only now and then.
   double send_buffer_use(Time now);
+  /// Whether that has found a backlog which does not drain, as behind a NIC that has stopped. It then stays true.
+  bool has_backed_up() const { return backlog_ == Backlog::lasting; }
+  /// Returns a socket that sends from the same port, has a buffer of its own, and receives nothing. Give it the batches
+  /// that leave by `interface`, so that those which wait for one NIC take no room from another's. It is null if it
+  /// cannot be opened.
+  std::shared_ptr<UdpSocket> outlet(uint32_t interface, bool is_ipv4);
   /// Whether the last send was refused for exceeding the MTU of the interface, or one that ICMP has reported.
   bool exceeded_mtu() const { return exceeded_mtu_; }
 
   /// Sends the bytes as datagrams of `stride`, within kMaxBatchBytes and kMaxBatchDatagrams. Returns false if the
   /// kernel refused any, as it may for a full buffer or a missing route; those are dropped.
-  bool send(const Address& to, ByteSpan datagrams, size_t stride, TxOptions tx = {});
+  bool send(const Address& to, ByteSpan datagrams, size_t stride, const TxOptions& tx = {});
   /// As above, for bytes in up to 1,024 pieces, whose boundaries need not match those of the datagrams.
-  bool send(const Address& to, std::span<const iovec> pieces, size_t stride, TxOptions tx = {});
+  bool send(const Address& to, std::span<const iovec> pieces, size_t stride, const TxOptions& tx = {});
 
   /// The address of this host that the peer last wrote to, or null.
   const ReplySources::Host* reply_source(const Address& peer) const { return reply_sources_.find(peer); }
@@ -142,9 +153,12 @@ class UdpSocket {
     std::atomic<bool> may_wait = false;
   };
 
+  enum class Backlog : uint8_t { none, recent, lasting };
+
+  Bytes own_unsent() const;
   bool is_anywhere(const Address& listen) const;
   void bind_to(const Address& listen);
-  Origin origin_for(const Address& to, TxOptions tx) const;
+  Origin origin_for(const Address& to, const TxOptions& tx) const;
   void read_errors();
   // These return 0 or an errno.
   int send_once(Origin origin, const Address& to, std::span<const iovec> pieces, size_t segment) const;
@@ -161,6 +175,9 @@ class UdpSocket {
   double send_buffer_use_ = 0;
   int sends_before_measuring_ = 0;
   Time measure_again_{};
+  Backlog backlog_ = Backlog::none;
+  Time backlog_since_{};
+  std::map<std::pair<uint32_t, bool>, std::shared_ptr<UdpSocket>> outlets_;
   bool exceeded_mtu_ = false;
   ReplySources reply_sources_;
   bool kernel_segments_ = false;

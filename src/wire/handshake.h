@@ -8,6 +8,8 @@
 namespace taketurns {
 
 inline constexpr uint8_t kWireVersion = 5;
+/// A responder of this version ignores the others without a refusal, so only a Hello of its own can detect it.
+inline constexpr uint8_t kFirstWireVersion = 1;
 /// A bit for each later addition to this wire version that both ends must understand.
 inline constexpr uint64_t kFeatures = 0;
 using Nonce = std::array<std::byte, 16>;
@@ -21,6 +23,12 @@ struct HandshakeHeader {
   Nonce initiator_nonce{};
   Nonce replaces{};  // That session's responder nonce, which is unique even if several responders answered.
   Nonce token{};     // A Challenge or Hello has the cookie here, and a Welcome the responder's nonce.
+
+  /// Returns this Hello as one of kFirstWireVersion. It replaces itself, by which later releases know to ignore it.
+  HandshakeHeader as_version_probe() const {
+    return {kind, kFirstWireVersion, initiator_session, 0, initiator_nonce, initiator_nonce};
+  }
+  bool is_version_probe() const { return version == kFirstWireVersion && replaces == initiator_nonce; }
 };
 
 struct HandshakePacket {

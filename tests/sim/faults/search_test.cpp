@@ -36,7 +36,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, FaultSearch, testing::Range<uint64_t>(0, 2000, F
 TEST(FaultSearchWithNics, BreaksNoPromise) {
   Counts counts;
   for (uint64_t seed = 0; seed < FaultSearch::kSeedsEach; ++seed) {
-    const TrialResult result = run_trial(seed, false, true);
+    const TrialResult result = run_trial(seed, false, NicFaults::outages);
     EXPECT_EQ(result.violation, "") << "replay it with: fault_search --nics --trace --seed " << seed;
     for (const auto& [situation, times] : result.counts) counts[situation] += times;
   }
@@ -45,8 +45,19 @@ TEST(FaultSearchWithNics, BreaksNoPromise) {
     EXPECT_GT(counts[situation], 0) << situation;
 }
 
+TEST(FaultSearchWithNics, BreaksNoPromiseIfTheyFailInPart) {
+  Counts counts;
+  for (uint64_t seed = 0; seed < 2 * FaultSearch::kSeedsEach; ++seed) {
+    const TrialResult result = run_trial(seed, false, NicFaults::all);
+    EXPECT_EQ(result.violation, "") << "replay it with: fault_search --all-nic-faults --trace --seed " << seed;
+    for (const auto& [situation, times] : result.counts) counts[situation] += times;
+  }
+  for (const char* situation : {"NIC drops large packets", "NIC stops sending"})
+    EXPECT_GT(counts[situation], 0) << situation;
+}
+
 TEST(FaultSearchWithNics, FinishesAFlowThatFirstMeasuresItsRateAcrossAnOutage) {
-  EXPECT_EQ(run_trial(5437, false, true).violation, "");
+  EXPECT_EQ(run_trial(5437, false, NicFaults::outages).violation, "");
 }
 
 TEST(FaultSearchSeed, ReplaysExactly) {

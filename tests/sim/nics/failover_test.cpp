@@ -156,6 +156,79 @@ TEST_F(TwoHosts, KeepTheRateOfAGoodNicBesideOneThatPassesOnlyProbes) {
   EXPECT_GT(rig.gigabits_of(transfer, 2s), 0.9);
 }
 
+/// The receiver's NICs take turns to drop what exceeds a limit. The parameters say whether the messages are urgent,
+/// their size, and whether the NICs are on rails.
+class NarrowNic : public testing::TestWithParam<std::tuple<bool, size_t, bool>> {
+ protected:
+  NarrowNic() {
+    rig.sender_options.urgent = std::get<0>(GetParam());
+    rig.small_size = std::get<1>(GetParam());
+    rig.filter = [this](const sim::Datagram& packet) {
+      return packet.bytes.size() <= limit || !(faulty.contains(packet.from) || faulty.contains(packet.to));
+    };
+  }
+
+  void spare_only(NicIndex nic) {
+    faulty = {to.nics.begin(), to.nics.end()};
+    faulty.erase(to.nics[nic]);
+  }
+
+  const NicRig::Nics nics = std::get<2>(GetParam()) ? NicRig::rails(3) : NicRig::Nics(2);
+  NicRig rig{1, kScale};
+  Node& from = rig.add_node(nics);
+  Node& to = rig.add_node(nics);
+  size_t limit = 372;
+  std::set<sim::HostId> faulty;
+};
+
+TEST_P(NarrowNic, HardlyDelaysMessages) {
+  NicRig::Transfer& transfer = rig.transfer(from, to, {}, 30ms);
+  for (NicIndex turn = 0; turn < 8; ++turn) {
+    rig.run_for(700ms);
+    spare_only(turn % nics.size());
+    EXPECT_LT(rig.stall_of(transfer, 2s), 30ms + kLongestStall) << int{turn};
+    faulty.clear();
+  }
+}
+
+TEST_P(NarrowNic, DoesNotSilenceTheHeartbeatsOfManyStreams) {
+  std::vector<SendStream*> senders(60);
+  for (SendStream*& sender : senders) sender = rig.transfer(from, to, {}, 1h).sender;
+  limit = 200;
+  for (NicIndex turn = 0; turn < 4; ++turn) {
+    rig.run_for(2s);
+    spare_only(turn % nics.size());
+    rig.run_for(5s);
+    EXPECT_EQ(std::ranges::count(senders, StreamState::flowing, &Stream::state), senders.size()) << int{turn};
+    faulty.clear();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Nics, NarrowNic,
+                         testing::Combine(testing::Bool(), testing::Values(450, 3000, 10'000), testing::Bool()));
+
+TEST_F(TwoHosts, CallANicSilentWhileItPassesNoFullPackets) {
+  Node& from = rig.add_node(NicRig::rails(2));
+  const NicRig::Transfer& transfer = rig.transfer(from, rig.add_node(NicRig::rails(2)));
+  rig.run_for(100ms);
+  rig.filter = [&](const sim::Datagram& packet) { return packet.from != from.nics[0] || packet.bytes.size() < 400; };
+  rig.run_for(5s);
+  EXPECT_EQ(from.statistics().nics[0].state, NicState::silent);
+  rig.filter = nullptr;
+  rig.run_for(1s);
+  EXPECT_GT(rig.gigabits_of(transfer, 500ms), kBothInUse);
+  EXPECT_THAT(from.nic_events(), testing::SizeIs(2));
+}
+
+TEST_F(TwoHosts, UseANicWhoseMtuHasFallenSilently) {
+  Node& from = rig.add_node(NicRig::rails(2));
+  const NicRig::Transfer& transfer = rig.transfer(from, rig.add_node(NicRig::rails(2)));
+  rig.run_for(100ms);
+  rig.filter = [&](const sim::Datagram& packet) { return packet.from != from.nics[0] || packet.bytes.size() < 1000; };
+  rig.run_for(3s);
+  EXPECT_GT(rig.gigabits_of(transfer, 500ms), kBothInUse);
+}
+
 TEST_F(TwoHosts, BlameNoNicForAPause) {
   Node& from = rig.add_node(NicRig::Nics(2));
   Node& to = rig.add_node(NicRig::Nics(2));
@@ -245,6 +318,27 @@ TEST(Nics, KeepNoSessionThatAPathHasReflected) {
   const NicRig::Transfer& transfer = rig.transfer(from, to, {}, 10ms);
   rig.run_for(3s);
   EXPECT_GT(transfer.received, Bytes());
+}
+
+// A hidden relay makes the third endpoint's packets come from the dialled address.
+TEST(Nics, KeepNoSessionThatAPathHasRelayedToAThirdEndpoint) {
+  for (const bool is_hidden : {false, true}) {
+    NicRig rig;
+    NicRig::Node& from = rig.add_node(NicRig::Nics(2));
+    NicRig::Node& to = rig.add_node(NicRig::Nics(2));
+    const NicRig::Node& other = rig.add_node(NicRig::Nics(2));
+    const Time end = rig.now() + 300ms;
+    rig.filter = [&](sim::Datagram packet) {
+      const bool is_answer = is_hidden && packet.from == other.nics[0];
+      if ((packet.to != to.nics[0] && !is_answer) || rig.now() > end) return true;
+      if (is_answer) packet.from = to.nics[0];
+      rig.redirect(packet, is_answer ? packet.to : other.nics[0]);
+      return false;
+    };
+    const NicRig::Transfer& transfer = rig.transfer(from, to, {}, 10ms);
+    rig.run_for(3s);
+    EXPECT_GT(transfer.received, Bytes()) << is_hidden;
+  }
 }
 
 TEST(Nics, KeepNoSessionWithAnEndpointThatHellosWereReplayedTo) {

@@ -104,7 +104,8 @@ class NicRig {
       to.streams->push_back(std::move(receiver));
     });
     from.host.run([&] {
-      std::shared_ptr<SendStream> sender = from.core->open_sender(peer.value_or(to.host.address()), name, {});
+      std::shared_ptr<SendStream> sender =
+          from.core->open_sender(peer.value_or(to.host.address()), name, sender_options);
       made.sender = sender.get();
       from.streams->push_back(sender);
       feed_later(from, sender, interval);
@@ -145,6 +146,8 @@ class NicRig {
   }
 
   Settings settings;  ///< Of the processes that start later.
+  SenderOptions sender_options;
+  size_t small_size = 100;
   /// Sees each packet, and drops it by returning false.
   std::function<bool(const sim::Datagram&)> filter;
 
@@ -167,7 +170,7 @@ class NicRig {
       if (!sender || sender->status().error) return;
       if (!node.host.is_paused()) {
         node.host.run([&] {
-          if (interval > 0s) return void(sender->send({std::span(message_).first(100)}));
+          if (interval > 0s) return void(sender->send({std::span(message_).first(small_size)}));
           while (sender->queued().messages < sender->acknowledged().messages + 128) sender->send({message_});
         });
       }

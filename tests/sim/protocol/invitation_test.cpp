@@ -80,6 +80,30 @@ TEST_F(InvitedSender, GoesOnToFurtherPortsWhileItsHellosAreLost) {
   EXPECT_GE(tried.size(), 24);
 }
 
+TEST(InvitedSenderWithFewPorts, ReplacesThemIfAllAreDead) {
+  for (const bool has_firewall : {false, true}) {
+    Testbed bed;
+    Machine& a = bed.add_machine();
+    Machine& b = bed.add_machine();
+    a.paths = 4;
+    a.restart();
+    std::set<uint16_t> dead;
+    std::set<std::pair<uint16_t, uint16_t>> opened;
+    const Time repair = bed.now() + 1500ms;
+    bed.filter = [&](const sim::Datagram& packet) {
+      if (packet.from == b.host.id()) return opened.emplace(packet.from_port, packet.to_port), true;
+      if (has_firewall && !opened.contains({packet.to_port, packet.from_port})) return false;
+      if (packet.to_port != b.host.address().port) return true;
+      if (bed.now() < repair) dead.insert(packet.from_port);
+      return !dead.contains(packet.from_port);
+    };
+    const Sink& sink = b.open_sink();
+    a.open_sender(b);
+    for (; bed.now() < repair + 2s; bed.run_for(200ms)) b.transport->invite(a.host.address(), "s");
+    EXPECT_EQ(sink.stream->state(), StreamState::flowing) << has_firewall;
+  }
+}
+
 class CountingCrypto : public Crypto {
  public:
   explicit CountingCrypto(size_t& hashes) : hashes_(hashes) {}

@@ -44,7 +44,7 @@ class Machine {
 
   void restart(const Key& key = {{std::byte{1}}}) {
     host.start({.key = key,
-                .settings = {.policy = policy, .nic_rate = stated_rate, .mtu = mtu},
+                .settings = {.policy = policy, .nic_rate = stated_rate, .mtu = mtu, .paths = paths},
                 .make_application = [this](Transport& started) {
                   transport = &started;
                   auto holdings = std::make_shared<Holdings>();
@@ -77,6 +77,7 @@ class Machine {
   Policy policy = Policy::taketurns;  ///< These are of the next process.
   Rate stated_rate = kRate;
   Bytes mtu{1500};
+  int paths = 0;
   sim::Host host;
   Transport* transport = nullptr;
 

@@ -95,10 +95,12 @@ TEST_F(Wire, AReceiverThatTimesOutNamesTheVersionThatItRefused) {
 
 class OtherVersion : public Wire, public testing::WithParamInterface<uint8_t> {};
 
+// A responder of version 1 challenges Hellos of its own version and ignores the rest. A later one refuses them.
 TEST_P(OtherVersion, IsNamedInTheSendersError) {
   bed.filter = [&](const sim::Datagram& packet) {
     auto reply = read_header<HandshakeHeader>(packet.bytes);
-    reply.kind = kind::kVersionRefusal;
+    if (GetParam() == 1 && (reply.version != 1 || packet.bytes.size() != 70)) return false;
+    reply.kind = GetParam() == 1 ? kind::kChallenge : kind::kVersionRefusal;
     reply.version = GetParam();
     send_tagged({packet.to, packet.from, packet.to_port, packet.from_port},
                 {bytes_of(reply).begin(), bytes_of(reply).end()});
@@ -110,7 +112,20 @@ TEST_P(OtherVersion, IsNamedInTheSendersError) {
   EXPECT_THAT(sender.status().error->what(), HasSubstr("wire version " + std::to_string(GetParam())));
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, OtherVersion, testing::Values(2, 3, 4, kWireVersion + 1));
+INSTANTIATE_TEST_SUITE_P(Versions, OtherVersion, testing::Values(1, 2, 3, 4, kWireVersion + 1));
+
+TEST_F(Wire, ResponderDoesNotTakeAProbeForAPeerOfTheFirstVersion) {
+  int probes = 0;
+  int answers = 0;
+  bed.filter = [&](const sim::Datagram& packet) {
+    answers += packet.from == b.host.id();
+    return read_header<HandshakeHeader>(packet.bytes).version == kFirstWireVersion && ++probes > 0;
+  };
+  a.open_sender(b);
+  bed.run_for(5s);
+  EXPECT_GT(probes, 0);
+  EXPECT_EQ(answers, 0);
+}
 
 TEST_F(Wire, WelcomeGrantsOnlyKnownFeaturesAndSkipsUnknownOptions) {
   std::optional<uint64_t> granted;

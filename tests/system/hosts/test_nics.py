@@ -29,6 +29,7 @@ FAULTS = {
     "address": (False, "ip address flush dev {} scope global", "ip address add {1} dev {0}"),
     "outbound": (False, DROP, PASS),
     "inbound": (True, DROP, PASS),
+    "stopped queue": (False, "tc qdisc add dev {} root tbf rate 8bit burst 70k limit 100mb", PASS),
 }
 
 
@@ -147,6 +148,21 @@ def test_a_transfer_finds_its_restarted_receiver_by_the_other_nic(world, fault, 
         b.run("ip -6 address flush dev eth0")
     pair.change(1, 0, fault)
     world.delivers(sender, b.recv("0.0.0.0:9000", *both))
+
+
+def test_a_transfer_moves_to_a_nic_that_came_back_just_as_the_other_failed(world):
+    pair = Pair(world, "one subnet with Linux's usual ARP")
+    a, b = pair.hosts
+    b.run("ip address flush dev eth0")
+    both = ("--interface", "eth0, eth1")
+    receiver = b.recv("0.0.0.0:9000", *both)
+    sender = a.send(pair.addresses(1), *both, "--burst", "1MB", "--every", "200ms", "--timeout", "10s")
+    assert sender.stdout.readline().startswith("acked")
+    # The second NIC may have answered ARP for the first one's address.
+    a.run("for n in 0 1; do ip neighbour replace 10.0.0.20 lladdr 02:00:00:00:00:01 dev eth$n; done")
+    pair.change(1, 1, "cable")
+    b.run("ip address add 10.0.0.20/24 dev eth0; ip address add fe80::20/64 dev eth0 nodad")
+    world.delivers(sender, receiver)
 
 
 def test_an_interface_that_was_not_named_takes_no_session(world):

@@ -1,5 +1,9 @@
 #include "sockets/source_ports.h"
 
+#include <fmt/format.h>
+#include <net/ethernet.h>
+#include <net/if.h>
+#include <netpacket/packet.h>
 #include <poll.h>
 #include <sys/resource.h>
 
@@ -7,6 +11,7 @@
 
 #include "sockets/egress.h"
 #include "sockets/socket_network.h"
+#include "support/eventually.h"
 #include "support/own_network.h"
 #include "support/throws_error.h"
 #include "test_bytes.h"
@@ -195,6 +200,61 @@ TEST(SocketNetwork, MarksRepliesAndEveryKindOfDataApart) {
   lane->finish();
   EXPECT_EQ(dscp_seen(), 34);
 }
+
+/// Each of two NICs leads to a peer's address, and the first has stopped sending.
+class StoppedNic : public testing::TestWithParam<std::tuple<bool, bool, PortIndex>> {
+ protected:
+  static constexpr const char* kSetup = R"(for n in 0 1; do
+      ip link add eth$n up type veth peer name far$n; ip link set far$n up
+      ip address add 10.0.$n.1/24 dev eth$n; ip address add fd00:$n::1/64 dev eth$n nodad
+      for peer in 10.0.$n.2 fd00:$n::2; do ip neighbour add $peer lladdr 02:00:00:00:00:02 dev eth$n; done
+    done
+    tc qdisc add dev eth0 root tbf rate 8bit burst 2k limit 1000mb)";
+
+  Address peer(int nic) const {
+    return Address::resolve(std::get<1>(GetParam()) ? fmt::format("[fd00:{}::2]:9", nic)
+                                                    : fmt::format("10.0.{}.2:9", nic));
+  }
+
+  /// Returns the source port of the next packet that ends with a payload of this size.
+  static int source_port_seen(const Descriptor& tap, size_t payload) {
+    for (pollfd readable{.fd = tap.get(), .events = POLLIN}; poll(&readable, 1, 5000) == 1;) {
+      std::array<uint8_t, 1500> packet{};
+      const ssize_t headers = recv(tap.get(), packet.data(), packet.size(), 0) - static_cast<ssize_t>(payload);
+      if (headers == 28 || headers == 48) return packet[headers - 8] << 8 | packet[headers - 7];
+    }
+    return 0;
+  }
+};
+
+TEST_P(StoppedNic, LeavesRoomForThePacketsOfAnother) {
+  const auto test = [this] {
+    const auto [is_listed, is_ipv6, port] = GetParam();
+    const Address own = Address().with_port(7000);
+    SocketNetwork network(own, {}, TransportClock(1),
+                          is_listed ? std::vector<std::string>{"eth0", "eth1"} : std::vector<std::string>());
+    std::ranges::fill(network.batch_buffer(), std::byte{});
+    for (int round = 0; round < 4; ++round) {
+      for (int batch = 0; batch < 1000; ++batch) network.transmit(port, peer(0), 64'000, 1000);
+      std::this_thread::sleep_for(std::chrono::milliseconds(30));
+    }
+    const Descriptor tap(socket(AF_PACKET, SOCK_DGRAM, 0));
+    const sockaddr_ll far{AF_PACKET, htons(ETH_P_ALL), static_cast<int>(if_nametoindex("far1"))};
+    ASSERT_EQ(bind(tap.get(), reinterpret_cast<const sockaddr*>(&far), sizeof far), 0);
+    network.transmit(port, peer(1), 777, 777);
+    EXPECT_EQ(source_port_seen(tap, 777), network.number_of(port, peer(1)));
+
+    EXPECT_THAT([&] { UdpSocket{own}; }, throws_error(ErrorCode::system, "cannot listen"));
+    for (int sender = 0; sender < 20; ++sender) {
+      UdpSocket(loopback()).send(loopback(*network.number_of(port, peer(1))), random_bytes(1), 1);
+      ASSERT_TRUE(eventually([&] { return network.receive().has_value(); }));
+    }
+  };
+  alone(test, kSetup);
+}
+
+INSTANTIATE_TEST_SUITE_P(SocketNetwork, StoppedNic,
+                         testing::Combine(testing::Bool(), testing::Bool(), testing::Values(0, 1)));
 
 TEST(Egress, KeepsRoomForLivePeersHoweverManyHostsAreAbsent) {
   alone(

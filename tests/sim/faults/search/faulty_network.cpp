@@ -123,7 +123,24 @@ void FaultyNetwork::replay() {
   deliver(std::move(packet));
 }
 
+void FaultyNetwork::stop_nic(size_t node, NicIndex nic, bool is_stopped) {
+  if (is_stopped) {
+    stopped_nics_.try_emplace({node, nic});
+  } else if (auto queue = stopped_nics_.extract({node, nic})) {
+    for (Packet& packet : queue.mapped()) deliver(std::move(packet));
+  }
+}
+
 void FaultyNetwork::deliver(Packet packet) {
+  const std::pair source(packet.from_node, nic_at(packet.envelope.from).index);
+  if (const auto stopped = stopped_nics_.find(source); stopped != stopped_nics_.end()) {
+    constexpr size_t kQueueLength = 1000;
+    if (stopped->second.size() < kQueueLength) stopped->second.push_back(std::move(packet));
+    return;
+  }
+  const auto exceeds = [&](std::pair<size_t, NicIndex> nic) {
+    return nic_limits_.contains(nic) && packet.bytes.size() > nic_limits_.at(nic);
+  };
   sim::Datagram& datagram = packet.envelope;
   datagram.bytes = packet.bytes;
   const NicIndex nic = nic_at(datagram.to).index;
@@ -135,8 +152,8 @@ void FaultyNetwork::deliver(Packet packet) {
   }
   const size_t to_node = machines_.at(datagram.to).node;
   const bool is_cut = cuts_[{packet.from_node, to_node}] > 0 || nic_cuts_[{to_node, nic, false}] > 0 ||
-                      nic_cuts_[{packet.from_node, nic_at(datagram.from).index, true}] > 0 ||
-                      (nic > 0 && !nics_of_machines_.contains({datagram.to, nic}));
+                      nic_cuts_[{source.first, source.second, true}] > 0 || exceeds(source) ||
+                      exceeds({to_node, nic}) || (nic > 0 && !nics_of_machines_.contains({datagram.to, nic}));
   findings_.trace("      {} > {}: kind {:#x}, {} bytes{}", datagram.from, datagram.to,
                   packet.bytes.empty() ? 0 : static_cast<int>(packet.bytes[0]), packet.bytes.size(),
                   is_cut ? ", cut" : "");

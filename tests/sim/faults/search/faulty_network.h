@@ -46,6 +46,10 @@ class FaultyNetwork : private sim::Receiver {
   size_t nics_of(size_t node) const { return addresses_[node].size(); }
   /// Adds `change` to the number of faults that make one of a node's NICs drop what it sends, or what it receives.
   void cut_nic(size_t node, NicIndex nic, bool outbound, int change) { nic_cuts_[{node, nic, outbound}] += change; }
+  /// The NIC drops larger datagrams in both directions.
+  void limit_nic(size_t node, NicIndex nic, size_t largest) { nic_limits_[{node, nic}] = largest; }
+  /// While it is stopped, the NIC keeps what it should send. It sends all of that afterwards.
+  void stop_nic(size_t node, NicIndex nic, bool is_stopped);
   /// Routes the node's address to the machine's process. With `masquerade`, that process also sends from the node's
   /// address.
   void route_address(size_t node, sim::HostId machine, uint16_t port, bool masquerade, bool has_many_ports);
@@ -101,6 +105,8 @@ class FaultyNetwork : private sim::Receiver {
   std::map<sim::HostId, Nic> nics_;
   std::map<std::pair<sim::HostId, NicIndex>, sim::HostId> nics_of_machines_;
   std::map<std::tuple<size_t, NicIndex, bool>, int> nic_cuts_;
+  std::map<std::pair<size_t, NicIndex>, size_t> nic_limits_;
+  std::map<std::pair<size_t, NicIndex>, std::vector<Packet>> stopped_nics_;
   std::map<std::pair<size_t, size_t>, int> cuts_;
   std::map<std::pair<size_t, sim::HostId>, Time> arrivals_;
   std::vector<Packet> recording_;

@@ -15,19 +15,19 @@ Duration draw_fault_phase(Random& random) { return 200ms + random.up_to(random.c
 
 class Trial {
  public:
-  Trial(uint64_t seed, bool traced, bool with_nics)
+  Trial(uint64_t seed, bool traced, NicFaults nic_faults)
       : random_(seed), fault_phase_(draw_fault_phase(random_)), world_(random_.branch("wire"), traced) {
     const size_t node_count = random_.chance(0.7) ? 2 : 3;
     for (size_t i = 0; i < node_count; ++i) world_.addresses.push_back(world_.wire.add_node());
     world_.unused_address = world_.wire.add_node();
-    if (with_nics) add_nics(node_count);
+    if (nic_faults != NicFaults::none) add_nics(node_count, nic_faults);
     for (size_t i = 0, count = 1 + random_.below(4); i < count; ++i) add_stream(fmt::format("s{}", i), node_count);
     for (size_t i = 0; i < node_count; ++i) nodes_.emplace_back(world_, i, random_.branch("node", i));
     // With only some kinds of fault in each trial, none is always masked by another.
     for (const Fault& fault : kFaults) {
       if (random_.chance(fault.share_of_trials)) faults_.push_back(&fault);
     }
-    if (with_nics && random_.chance(0.3)) faults_.clear();
+    if (nic_faults != NicFaults::none && random_.chance(0.3)) faults_.clear();
     world_.on_milestone = [this, chance = random_.chance(0.5) ? 0.03 : 0.15](size_t node) {
       if (!world_.faults_are_on || !random_.chance(chance)) return;
       inject_after(random_.up_to(random_.chance(0.7) ? 1ms : 20ms), random_.chance(0.5) ? node : any_node());
@@ -73,22 +73,24 @@ class Trial {
   static const std::array<Fault, 23> kFaults;
 
   /// The NICs of one index are spared, so the faults of the others disturb no stream, and may last for ever.
-  void add_nics(size_t node_count) {
+  void add_nics(size_t node_count, NicFaults faults) {
     spared_nic_ = static_cast<NicIndex>(random_.below(3));
     world_.has_rails = random_.chance(0.5);
     for (size_t node = 0; node < node_count; ++node)
       world_.wire.add_addresses(node, spared_nic_ + 1 + random_.below(3));
     for (uint64_t left = 1 + random_.below(12); left > 0; --left)
       during_faults(random_.chance(0.2) ? 0s : random_.up_to(fault_phase_),
-                    [this] { break_a_nic(nodes_[any_node()]); });
+                    [this, faults] { break_a_nic(nodes_[any_node()], faults); });
   }
 
-  void break_a_nic(Node& node) {
+  void break_a_nic(Node& node, NicFaults faults) {
     const auto nic = static_cast<NicIndex>(random_.below(world_.wire.nics_of(node.index())));
     if (nic == spared_nic_) return;
-    constexpr std::array kKinds{"NIC goes down", "NIC loses its address", "NIC drops all", "NIC drops what it sends",
-                                "NIC drops what it receives"};
-    const size_t kind = random_.below(kKinds.size());
+    constexpr std::array kKinds{"NIC goes down",           "NIC loses its address",      "NIC drops all",
+                                "NIC drops what it sends", "NIC drops what it receives", "NIC drops large packets",
+                                "NIC stops sending"};
+    const size_t kind = random_.below(faults == NicFaults::all ? kKinds.size() : 5);
+    const size_t largest = kind == 5 ? 60 + random_.below(random_.chance(0.7) ? 500 : 1400) : SIZE_MAX;
     world_.findings.reach(kKinds[kind]);
     const auto change = [=, this, &node](bool is_broken) {
       world_.findings.trace("node {}, NIC {}: {}", node.index(), nic, is_broken ? kKinds[kind] : "repaired");
@@ -96,6 +98,8 @@ class Trial {
         node.set_nic_state(nic, !is_broken ? NicState::up : kind == 0 ? NicState::down : NicState::no_address);
       if (kind == 2 || kind == 3) world_.wire.cut_nic(node.index(), nic, true, is_broken ? 1 : -1);
       if (kind == 2 || kind == 4) world_.wire.cut_nic(node.index(), nic, false, is_broken ? 1 : -1);
+      if (kind == 5) world_.wire.limit_nic(node.index(), nic, is_broken ? largest : SIZE_MAX);
+      if (kind == 6) world_.wire.stop_nic(node.index(), nic, is_broken);
     };
     const int changes = std::array{1, 2, 2, 20}[random_.below(4)];
     const Duration interval = 1ms + random_delay() / changes;
@@ -312,9 +316,9 @@ const std::array<Trial::Fault, 23> Trial::kFaults = {{
 
 }  // namespace
 
-TrialResult run_trial(uint64_t seed, bool traced, bool with_nics) {
+TrialResult run_trial(uint64_t seed, bool traced, NicFaults nic_faults) {
   try {
-    return Trial(seed, traced, with_nics).run();
+    return Trial(seed, traced, nic_faults).run();
   } catch (const std::exception& error) {
     return {fmt::format("an exception escaped: {}", error.what()), {}};
   }
