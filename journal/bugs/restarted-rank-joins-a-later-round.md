@@ -17,16 +17,18 @@ Without a generation, a process that had replaced another met whichever group th
 Every process counts its groups from its first, and a replacement that is behind fails with `peer_restarted`. Once a group of that name and list has joined, a replacement
 is refused for good and fails the others' group too, so that retrying cannot carry it into a later round.
 
-**Still open:** ranks that open a new endpoint for each round (`groups/new-endpoint-for-each-round-hides-a-restart`). Each of their groups is its endpoint's first, so
-nothing counts them. Keeping the count for the whole process has not been tried.
+The count first belonged to the endpoint, so ranks that opened one for each round still mixed their rounds (`groups/new-endpoint-for-each-round-hides-a-restart`).
+A process now hands its counts on to its later endpoints of the same key, and their ids share 44 random bits, by which peers tell a new endpoint from a new process.
+The rank is part of what is counted, so one process can still hold several.
 
 ## Cost
 
-Ranks that restart must state a generation. `groups/restarted-rank-never-catches-up-with-one-that-retries` now does, since without one it makes the same calls as the second script above.
+Ranks that restart must state a generation, and so must a process that meets one fresh process after another under one list and key. `groups/restarted-rank-never-catches-up-with-one-that-retries` now does, since without one it makes the same calls as the second script above.
 
 ## Test
 
 `ReusedNames.NeverMeetARankThatHasRestartedAfterARound` and `ReusedNames.MeetARestartedRankOnlyOnceItHasMadeAsManyAsWereGivenUp`.
+For new endpoints, `NewEndpoints.DoNotHideThatARankHasMissedARound` and the script.
 
 ## Tried and failed
 

@@ -4,9 +4,9 @@
 
 #include "base/despite_exceptions.h"
 #include "base/variables.h"
-#include "crypto/system_crypto.h"
 #include "group/endpoint_state.h"
 #include "group/host_id.h"
+#include "group/process_record.h"
 #include "membership/unreachable.h"
 #include "sockets/route.h"
 #include "sockets/socket_address.h"
@@ -58,12 +58,6 @@ Error current_failure() {
   }
 }
 
-PeerId random_peer_id() {
-  PeerId id = 0;
-  make_system_crypto()->randomize(std::as_writable_bytes(std::span(&id, 1)));
-  return id | 1;
-}
-
 // The address is looked for first, since a host may be set to let any address be bound.
 bool is_free_port_of_this_host(const Address& address) {
   const auto has_it = [&](const auto& entry) { return entry.second.host == address.host; };
@@ -87,6 +81,7 @@ GroupEndpoint::State::State(const GroupEndpointOptions& options)
   if (options.settings.shared_memory.value_or(true)) environment_.host_id = collective::host_id();
   environment_.queue_budget = options.settings.queue_budget;
   environment_.dealer = &dealer_;
+  environment_.lobby.set_archive(collective::archive_for(options.key));
   reactor_.use(Access::read, [&](Access&) {
     reactor_.on_refusal([this](const Address& peer) { record_refusal(peer); });
     reactor_.on_exception([this](const std::function<void()>& serve) { fail(serve); });
@@ -102,7 +97,7 @@ GroupEndpoint::State::~State() {
 
 std::unique_ptr<collective::Environment> GroupEndpoint::State::make_environment() {
   return reactor_.use(Access::read, [&](Access& access) {
-    monitor_.emplace(access.transport(), random_peer_id(), [this](const Address& peer, Time since) {
+    monitor_.emplace(access.transport(), collective::new_endpoint_id(), [this](const Address& peer, Time since) {
       return was_refused(peer, since) && is_free_port_of_this_host(peer);
     });
     // NOLINTNEXTLINE(modernize-make-unique): Clang 14 cannot make an aggregate that way.

@@ -1,7 +1,5 @@
 #include "membership/lobby.h"
 
-#include <fmt/format.h>
-
 #include "membership/farewell.h"
 
 namespace taketurns::collective {
@@ -10,31 +8,6 @@ namespace {
 constexpr size_t kMaxFarewells = 1024;
 
 }  // namespace
-
-Error restart_without_generation(int rank) {
-  return {
-      ErrorCode::peer_restarted,
-      fmt::format("rank {} has restarted since an earlier group of this name, so it may be in another round. State a "
-                  "generation on every rank",
-                  rank),
-      {rank}};
-}
-
-void Lobby::Series::on_seen(int rank, PeerId process) {
-  Partner& partner = partners_.try_emplace(rank, Partner{process}).first->second;
-  if (partner.id != process) partner = {process, true, partner.joined};
-}
-
-void Lobby::Series::on_joined(int rank, PeerId process) { partners_[rank] = {process, false, process}; }
-
-std::optional<std::string> Lobby::Series::refusal(const Greeting& greeting) const {
-  const auto rank = static_cast<int>(greeting.from);
-  const bool is_behind = greeting.earlier < closed_;
-  if (bars(rank, greeting.seat.card.id) || (is_behind && is_new(rank)))
-    return to_reason(restart_without_generation(rank));
-  if (!is_behind) return std::nullopt;
-  return greeting.earlier + 1 == closed_ ? last_farewell_ : to_reason(uint64_t{0});
-}
 
 Lobby::Lobby(PeerMonitor& monitor) : monitor_(monitor) {
   monitor.set_handlers({std::bind_front(&Lobby::on_message, this), std::bind_front(&Lobby::on_greeting, this)});
@@ -53,11 +26,17 @@ void Lobby::leave(uint64_t serial, const std::string& farewell) {
   serials_.erase({ticket.name, ticket.generation, ticket.rank});
   if (!ticket.generation) {
     Series& series = series_of(ticket);
-    ++series.closed_;
-    series.last_farewell_ = farewell;
+    series.on_closed(farewell);
+    archive_->store(ticket.series(), series);
   }
   if (farewells_.size() >= kMaxFarewells) farewells_.erase(farewells_.begin());
   farewells_[serial] = farewell;
+}
+
+Series& Lobby::series_of(const Ticket& ticket) {
+  const auto [entry, is_new] = series_.try_emplace(ticket.series());
+  if (is_new) entry->second = archive_->find(entry->first).value_or(Series());
+  return entry->second;
 }
 
 Blob Lobby::on_greeting(PeerId sender, const Address& from, bool is_reply, ByteSpan bytes) {

@@ -75,8 +75,8 @@ class Meeting {
   const bool trusts_closed_ports_;
   const Time began_;
   Callbacks callbacks_;
-  Lobby::Series first_of_its_kind_;
-  Lobby::Series& series_;
+  Series first_of_its_kind_;
+  Series& series_;
   Seat own_;
   std::map<int, Guest> guests_;
   DeadlineTimer timer_;
