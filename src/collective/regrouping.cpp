@@ -90,7 +90,7 @@ void Regrouping::open(const Succession::Next& next) {
   for (const auto& [rank, newcomer] : next.to_welcome) {
     joined_.communicator->membership().watch(rank);
     environment_.lobby.registry().welcome(newcomer, rank, charter);
-    environment_.monitor.links().persist(newcomer.card.id, joined_.communicator->membership().roster().silence);
+    environment_.monitor.links().persist(newcomer.profile.card.id, joined_.communicator->membership().roster().silence);
   }
   if (!next.charter.absentees.empty()) joined_.communicator->abort("a member has given the change up");
 }

@@ -8,10 +8,8 @@ namespace taketurns::collective {
 Survey::Survey(const Environment& environment, const Roster& roster)
     : roster_(roster),
       queue_budget_(environment.queue_budget),
-      own_{{environment.host_id, environment.nic_id}},
-      entries_(roster.size()) {
-  std::ranges::copy(roster.transport.address_list(own_.addresses.size()), own_.addresses.begin());
-}
+      own_{{environment.host_id, environment.nic_id}, own_nics(roster.transport)},
+      entries_(roster.size()) {}
 
 // The sites follow the seats, by when some round trips have been timed.
 void Survey::add_steps(Plan& join) {
@@ -23,10 +21,8 @@ void Survey::add_steps(Plan& join) {
 
 // Queues and busy hosts only ever add to a round trip, so the least one is the best.
 void Survey::measure() {
-  for (const FlowStatistics& flow : roster_.transport.begin_statistics().flows) {
-    const bool leaves_host =
-        flow.transport == FlowTransport::udp && flow.peer.host != roster_.members[roster_.rank].host;
-    if (!leaves_host || flow.round_trip <= Duration()) continue;
+  for (const FlowStatistics& flow : roster_.transport.udp_paths()) {
+    if (flow.peer.host == roster_.members[roster_.rank].host || flow.round_trip <= Duration()) continue;
     const auto round_trip =
         static_cast<uint32_t>(std::chrono::ceil<std::chrono::microseconds>(flow.round_trip).count());
     if (own_.site.round_trip_us != 0 && own_.site.round_trip_us <= round_trip) continue;
@@ -40,10 +36,8 @@ Layout Survey::result() const {
   std::vector<Site> by_rank(entries_.size());
   for (int step = 0; step < roster_.size(); ++step) {
     const int rank = (roster_.rank + step) % roster_.size();
-    const auto& [site, addresses] = entries_[step];
-    by_rank[rank] = site;
-    if (addresses == Entry().addresses) continue;
-    if (const auto dialled = roster_.directory.dialled(rank)) roster_.transport.on_relayed_list(*dialled, addresses);
+    by_rank[rank] = entries_[step].site;
+    roster_.directory.on_nics(rank, entries_[step].nics);
   }
   return {Topology(roster_.rank, by_rank, roster_.members), queue_budget_};
 }

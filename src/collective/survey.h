@@ -15,14 +15,13 @@ class Survey {
   void add_steps(Plan& join);
   /// Call this before those steps run on. They take this rank's latest figures, once it has heard from every rank.
   void measure();
-  /// Once the steps have run. It tells the transport of the ranks' other NICs, since two may first talk after one has
-  /// died.
+  /// Once the steps have run. It tells the directory of the ranks' NICs.
   Layout result() const;
 
  private:
   struct Entry {
     Site site;
-    std::array<std::byte, 40> addresses{};  // These are of eight NICs, or two with IPv6.
+    NicList nics{};
   };
 
   const Roster& roster_;

@@ -28,6 +28,15 @@ class AddressBook {
     entry_for(dialled).introduced = std::move(list);
   }
 
+  /// Those `others`.
+  std::vector<Address> introduced_with(const Address& dialled) const {
+    std::vector<Address> others;
+    for (const NicAddress& each : find(dialled).introduced) {
+      if (each.address != dialled) others.push_back(each.address);
+    }
+    return others;
+  }
+
   void on_listed(const Address& dialled, const AddressList& list) {
     if (list.empty() && !entries_.contains(dialled)) return;
     Entry& entry = entry_for(dialled);

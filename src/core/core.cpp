@@ -154,6 +154,14 @@ class EndpointCore final : public Core {
     return all;
   }
 
+  std::vector<FlowStatistics> udp_paths() const override {
+    std::vector<FlowStatistics> paths;
+    for (const auto& [id, flow] : flows_) {
+      if (const std::optional<FlowStatistics> path = flow.udp_path()) paths.push_back(*path);
+    }
+    return paths;
+  }
+
   std::map<Address, uint64_t> peer_endpoints() const override {
     std::map<Address, uint64_t> endpoints;
     for (const auto& [id, flow] : flows_) {
@@ -187,8 +195,19 @@ class EndpointCore final : public Core {
     if (const HostAndPort parts(peer); parts.address) context_.peers.introduce(*parts.address, parts.others);
   }
 
+  void introduce(const Address& peer, const std::vector<Address>& others) override {
+    context_.peers.introduce(peer, others);
+  }
+  std::vector<Address> introduced_with(const Address& peer) const override {
+    return context_.peers.introduced_with(peer);
+  }
+
   std::vector<std::byte> address_list(size_t room) const override {
-    return encode_addresses(context_.nics.addresses(), room);
+    AddressList list = context_.nics.addresses();
+    const std::vector<NicStatistics> nics = context_.nics.statistics();
+    std::stable_partition(list.begin(), list.end(),
+                          [&](const NicAddress& each) { return nics[each.nic].state == NicState::up; });
+    return encode_addresses(list, room);
   }
 
   void on_relayed_list(const Address& peer, ByteSpan list) override {
@@ -216,7 +235,7 @@ class EndpointCore final : public Core {
 
   bool is_unanswered(const Address& peer) const override {
     const auto known = flows_by_peer_.find({peer, std::nullopt});
-    return known != flows_by_peer_.end() && known->second.flow->statistics().activity == FlowActivity::stalled;
+    return known != flows_by_peer_.end() && known->second.flow->is_unanswered();
   }
 
   std::optional<std::string_view> broken_invariant() const override {

@@ -51,6 +51,8 @@ class Core : public Transport {
   /// of them, and returns whether any are left.
   virtual Statistics begin_statistics() const = 0;
   virtual bool add_streams(Statistics& statistics) const = 0;
+  /// The `peer`, `round_trip` and `nic_rate` of each flow that has a session over UDP. It reads no stream.
+  virtual std::vector<FlowStatistics> udp_paths() const = 0;
   /// SharedState::endpoint_of() each address that has answered a flow.
   virtual std::map<Address, uint64_t> peer_endpoints() const = 0;
 
@@ -78,7 +80,10 @@ class Core : public Transport {
   virtual void send_note(const Address& peer, const std::optional<Key>& peer_key, ByteSpan note) = 0;
   /// Takes note of all the addresses in a Peer's text, for the flows to the first of them.
   virtual void introduce(std::string_view peer) = 0;
-  /// The start of the list that this endpoint gives its peers, encoded. It is empty unless there are several NICs.
+  virtual void introduce(const Address& peer, const std::vector<Address>& others) = 0;
+  virtual std::vector<Address> introduced_with(const Address& peer) const = 0;
+  /// As much as fits of this endpoint's addresses, encoded, with those of working NICs first. It is empty unless there
+  /// are several NICs.
   virtual std::vector<std::byte> address_list(size_t room) const = 0;
   /// Takes note of a peer's address_list(), which has come by way of others. Zeros may follow it.
   virtual void on_relayed_list(const Address& peer, ByteSpan list) = 0;

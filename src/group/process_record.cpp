@@ -1,7 +1,7 @@
 #include "group/process_record.h"
 
-#include "crypto/system_crypto.h"
 #include "base/per_process.h"
+#include "crypto/system_crypto.h"
 
 namespace taketurns::collective {
 namespace {
@@ -11,7 +11,8 @@ struct ProcessRecord {
 
   std::mutex mutex;
   PeerId last_id = 0;
-  std::map<Key, std::shared_ptr<SeriesArchive>> archives;  // By a derived key, since they outlast the job.
+  std::map<decltype(Key::bytes), std::shared_ptr<SeriesArchive>>
+      archives;  // By a derived key, since they outlast the job.
 };
 
 }  // namespace
@@ -25,7 +26,8 @@ PeerId new_endpoint_id() {
 std::shared_ptr<SeriesArchive> archive_for(const Key& key) {
   auto& record = per_process<ProcessRecord>();
   const std::lock_guard lock(record.mutex);
-  return record.archives.try_emplace(key.derive("series of groups"), std::make_shared<SeriesArchive>()).first->second;
+  return record.archives.try_emplace(key.derive("series of groups").bytes, std::make_shared<SeriesArchive>())
+      .first->second;
 }
 
 }  // namespace taketurns::collective

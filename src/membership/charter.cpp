@@ -3,37 +3,58 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/wildcard.h"
 #include "durable/digest.h"
 #include "membership/control_message.h"
-#include "membership/directory.h"
+#include "membership/unreachable.h"
 
 namespace taketurns::collective {
+namespace {
+
+/// For a process that is reached wherever its sponsor is, but for the port.
+Profile beside(const Profile& sponsor, Profile newcomer) {
+  const Address loopback = newcomer.route();
+  newcomer.listed = sponsor.listed.with_port(loopback.port);
+  if (!sponsor.name.empty()) newcomer.name = with_port(sponsor.name, loopback.port);
+  newcomer.routes = sponsor.routes;
+  newcomer.introduced = sponsor.introduced;
+  for (std::vector<Address>* list : {&newcomer.routes, &newcomer.introduced}) {
+    for (Address& address : *list) address = is_loopback(address) ? loopback : address.with_port(loopback.port);
+  }
+  return newcomer;
+}
+
+}  // namespace
 
 Charter Charter::next(const Decision& decision) const {
   const bool only_confirms = is_probation() && decision.survivors.count() == members.size();
   Charter next{id, generation + (only_confirms ? 0 : 1), std::max<uint64_t>(decision.collectives, 1) - 1};
   for (const int rank : ranks_in(decision.survivors)) next.members.emplace_back(members[rank]).previous = rank;
-  for (const Newcomer& newcomer : decision.newcomers)
-    next.members.push_back(
-        {.card = newcomer.card, .address = newcomer.address, .admitted = next.generation, .ticket = newcomer.ticket});
+  for (const Newcomer& newcomer : decision.newcomers) {
+    Member& member = next.members.emplace_back(Member{newcomer.profile, {}, next.generation, newcomer.ticket});
+    if (is_wildcard(newcomer.profile.listed) && newcomer.sponsor < members.size())
+      member.profile = beside(members[newcomer.sponsor].profile, newcomer.profile);
+  }
   next.id = extend_crc(next.id, collective::bytes_of(std::array{next.generation, next.collectives}));
-  for (const Member& member : next.members) next.id = extend_crc(next.id, collective::bytes_of(member.card.id));
+  for (const Member& member : next.members) next.id = extend_crc(next.id, collective::bytes_of(member.profile.card.id));
   return next;
 }
 
 GroupOptions Charter::options_for(int rank, GroupOptions options) const {
   const Address own = options.members.at(options.rank);
   const std::vector<int> job_ranks = std::exchange(options.job_ranks, {});
-  const bool has_names = std::ranges::any_of(members, [](const Member& member) { return !member.name.empty(); });
+  const bool has_names =
+      std::ranges::any_of(members, [](const Member& member) { return !member.profile.name.empty(); });
   options.rank = rank;
   options.generation = generation;
   options.all_listening = true;
   options.members.clear();
   options.member_names.clear();
   for (const Member& member : members) {
-    options.members.push_back(in_zone_of(own, member.address));
+    const Profile& profile = member.profile;
+    options.members.push_back(in_zone_of(own, in_zone_of(profile.route(), profile.listed)));
     if (has_names)
-      options.member_names.push_back(member.name.empty() ? to_string(options.members.back()) : member.name);
+      options.member_names.push_back(profile.name.empty() ? to_string(options.members.back()) : profile.name);
     if (!job_ranks.empty() && members.back().previous) options.job_ranks.push_back(job_ranks[member.previous.value()]);
   }
   return options;
@@ -41,7 +62,7 @@ GroupOptions Charter::options_for(int rank, GroupOptions options) const {
 
 Blob encode(const Charter& charter) {
   size_t size = 0;
-  for (const Charter::Member& member : charter.members) size += sizeof member + member.name.size();
+  for (const Charter::Member& member : charter.members) size += sizeof member + member.profile.text_size();
   Blob bytes;
   append_record(bytes, charter, size);
   return bytes;

@@ -9,18 +9,14 @@ namespace taketurns::collective {
 /// the join, so the generation can be changed again even if its join fails.
 struct Charter {
   struct Member {
-    PeerCard card;
-    Address address;                   // As in GroupOptions::members.
-    std::string name;                  // As in GroupOptions::member_names, or empty.
+    Profile profile;
     std::optional<uint32_t> previous;  // Its rank in the last generation.
     uint64_t admitted = 0;             // The generation that took it in, or zero for a founder.
     uint64_t ticket = 0;               // That of its application.
 
     static void fields(auto& self, auto& codec) {
-      std::string_view name = self.name;
-      codec(self.card, self.address, name, self.previous, self.admitted, self.ticket);
+      codec(self.profile, self.previous, self.admitted, self.ticket);
       codec.require(self.previous.value_or(0) < kMaxRanksToChange);
-      if constexpr (requires { self.name = name; }) self.name = name;
     }
   };
 

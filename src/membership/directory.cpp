@@ -6,7 +6,9 @@
 #include <cstring>
 
 #include "base/host_and_port.h"
+#include "base/wildcard.h"
 #include "durable/digest.h"
+#include "membership/unreachable.h"
 
 namespace taketurns::collective {
 namespace {
@@ -28,19 +30,53 @@ Address identity_of(const std::string& member) {
   return identity;
 }
 
-Address in_zone_of(const Address& own, Address address) {
-  const bool is_link_local = address.host[0] == 0xfe && (address.host[1] & 0xc0) == 0x80;
-  if (is_link_local && own.zone != 0) address.zone = own.zone;
-  return address;
-}
-
 // All are looked up at once, so that a later outage of the name server harms no first message.
-Directory::Directory(const Transport& transport, const GroupOptions& options, LookUp look_up)
+Directory::Directory(Core& transport, const GroupOptions& options, const Charter* charter, LookUp look_up)
     : transport_(transport), look_up_(std::move(look_up)), members_(options.members) {
   for (int rank = 0; rank < std::ssize(options.member_names); ++rank) {
     const std::string& text = options.member_names[rank];
-    if (!HostAndPort(text).address) refresh(names_[rank] = {text});
+    if (!HostAndPort(text).address) names_[rank] = {rank, text};
   }
+  for (int rank = 0; charter != nullptr && rank < std::ssize(members_); ++rank)
+    inherit(rank, charter->members[rank].profile);
+  for (const auto& [rank, name] : names_) listed(rank);
+}
+
+void Directory::inherit(int rank, const Profile& profile) {
+  if (is_named(rank) && !profile.routes.empty()) {
+    Name& name = names_.at(rank);
+    name.candidates = name.inherited = profile.routes;
+    move(name, profile.route());
+  } else if (!is_named(rank)) {
+    if (!profile.routes.empty() && profile.route() != members_[rank]) routes_[rank] = profile.route();
+    transport_.introduce(listed(rank).value(), profile.introduced);
+  }
+  on_nics(rank, profile.nics);
+}
+
+// The rank is running by now, so a name that had no address is looked up again.
+void Directory::on_nics(int rank, const NicList& nics) {
+  const std::optional<Address> address = dialled(rank);
+  if (std::ranges::equal(nics, NicList())) return;
+  nics_[rank] = nics;
+  if (address) transport_.on_relayed_list(*address, nics);
+}
+
+Profile Directory::profile_of(int rank, const PeerCard& card) {
+  Profile profile{.card = card, .listed = members_[rank], .nics = nics_.contains(rank) ? nics_.at(rank) : NicList()};
+  const std::optional<Address> address = listed(rank);
+  if (address) profile.routes = {is_wildcard(*address) ? loopback_like(*address) : *address};
+  if (!is_named(rank)) {
+    profile.introduced = transport_.introduced_with(address.value());
+    return profile;
+  }
+  const Name& name = names_.at(rank);
+  profile.name = name.text;
+  for (const Address& other : name.candidates) {
+    if (!name.is_settled && other != address && profile.routes.size() < Profile::kMaxRoutes)
+      profile.routes.push_back(other);
+  }
+  return profile;
 }
 
 // If a lookup fails, the earlier addresses are kept, because name servers have outages too.
@@ -53,6 +89,9 @@ void Directory::refresh(Name& name) {
     }
     if (name.lookup.wait_for(0s) != std::future_status::ready) return;
     std::vector<Address> found = name.lookup.get();
+    for (const Address& known : name.inherited) {
+      if (std::ranges::count(found, known) == 0) found.push_back(known);
+    }
     // Name servers rotate their answers. Adopting each new order could skip an address for ever.
     if (!std::ranges::is_permutation(found, name.candidates)) name.candidates = std::move(found);
     if (std::ranges::count(name.candidates, name.address) == 0) move(name, name.candidates.front());
@@ -64,6 +103,7 @@ void Directory::refresh(Name& name) {
 void Directory::move(Name& name, const Address& address) {
   name.address = address;
   name.next_move = transport_.awake() + kTimeForAnAddress;
+  if (nics_.contains(name.rank)) transport_.on_relayed_list(address, nics_.at(name.rank));
 }
 
 bool Directory::shares_memory_with(int rank) {
@@ -74,14 +114,14 @@ bool Directory::shares_memory_with(int rank) {
 
 std::optional<Address> Directory::listed(int rank) {
   const auto entry = names_.find(rank);
-  if (entry == names_.end()) return members_[rank];
+  if (entry == names_.end()) return certain(rank);
   if (!entry->second.address) refresh(entry->second);
   return entry->second.address;
 }
 
 std::optional<Address> Directory::certain(int rank) const {
   const auto entry = names_.find(rank);
-  if (entry == names_.end()) return members_[rank];
+  if (entry == names_.end()) return routes_.contains(rank) ? routes_.at(rank) : members_[rank];
   return entry->second.is_settled ? entry->second.address : std::nullopt;
 }
 
@@ -100,7 +140,7 @@ void Directory::review(int rank, bool is_silent) {
   const auto entry = names_.find(rank);
   if (entry == names_.end() || entry->second.is_settled) return;
   Name& name = entry->second;
-  refresh(name);
+  if (is_silent || name.inherited.empty()) refresh(name);
   if (!is_silent || name.candidates.size() < 2 || transport_.awake() < name.next_move) return;
   const auto next = std::next(std::ranges::find(name.candidates, name.address));
   move(name, next != name.candidates.end() ? *next : name.candidates.front());
@@ -112,7 +152,7 @@ void Directory::settle(int rank) {
 
 std::string Directory::describe(int rank) const {
   const auto entry = names_.find(rank);
-  if (entry == names_.end()) return to_string(members_[rank]);
+  if (entry == names_.end()) return to_string(certain(rank).value());
   const Name& name = entry->second;
   return name.address ? fmt::format("{} ({})", name.text, to_string(*name.address)) : name.text;
 }

@@ -4,7 +4,7 @@
 #include <future>
 #include <map>
 
-#include "peers/peer_links.h"
+#include "membership/charter.h"
 #include "taketurns/group.h"
 #include "taketurns/transport.h"
 
@@ -17,13 +17,16 @@ using LookUp = std::function<std::future<std::vector<Address>>(const std::string
 /// ranks agree on which members share a host, whatever their name servers say. Throws Error(invalid_argument).
 Address identity_of(const std::string& member);
 
-/// A link-local address means something only with this host's own interface on that link.
-Address in_zone_of(const Address& own, Address address);
-
-/// A name need not resolve yet, and is looked up again until a stream to its rank has opened.
+/// A name need not resolve yet, and is looked up again until a stream to its rank has opened. A later generation
+/// begins with all that the last one knew.
 class Directory {
  public:
-  Directory(const Transport& transport, const GroupOptions& options, LookUp look_up);
+  /// `charter` is null for a first generation.
+  Directory(Core& transport, const GroupOptions& options, const Charter* charter, LookUp look_up);
+
+  /// The rank has told of its NICs. Two ranks may first talk after one of those has died.
+  void on_nics(int rank, const NicList& nics);
+  Profile profile_of(int rank, const PeerCard& card);
 
   bool is_named(int rank) const { return names_.contains(rank); }
   /// The rank's listed address, or the one that its name leads to if it has resolved.
@@ -50,9 +53,11 @@ class Directory {
 
  private:
   struct Name {
+    int rank;
     std::string text;
     std::future<std::vector<Address>> lookup;
     Time next_lookup{};
+    std::vector<Address> inherited;  // From the last generation. They stay among the candidates.
     std::vector<Address> candidates;
     std::string failure = "its lookup has not ended";
     std::optional<Address> address;
@@ -62,10 +67,13 @@ class Directory {
 
   void refresh(Name& name);
   void move(Name& name, const Address& address);
+  void inherit(int rank, const Profile& profile);
 
-  const Transport& transport_;
+  Core& transport_;
   LookUp look_up_;
   std::vector<Address> members_;
+  std::map<int, Address> routes_;  // Where those differ for this host, as loopback does.
+  std::map<int, NicList> nics_;
   std::map<int, Name> names_;
   std::map<int, Address> diverted_;
   std::map<int, bool> shares_memory_;

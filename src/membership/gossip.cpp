@@ -36,7 +36,7 @@ Gossip::Gossip(Environment& environment, const Roster& roster, const Charter& ch
       next_tick_(roster.transport.awake() + kTick) {
   subscription_.believe_earlier_news();
   for (int rank = 0; rank < roster.size(); ++rank) {
-    if (rank != roster.rank) subscription_.add(rank, charter.members[rank].card);
+    if (rank != roster.rank) subscription_.add(rank, charter.members[rank].profile.card);
   }
   for (const int rank : first_neighbours(roster.rank, roster.size())) {
     adopt(rank);
@@ -75,9 +75,9 @@ bool Gossip::has_reached(int rank, Time since) {
 // The others warn only the witness that the charter names.
 void Gossip::clear_the_dead() {
   const Witness* const witness = environment_.monitor.witness();
-  if (witness == nullptr || witness->card().id != charter_.members[roster_.rank].card.witness.id) return;
+  if (witness == nullptr || witness->card().id != charter_.members[roster_.rank].profile.card.witness.id) return;
   for (const int rank : ranks_in(agreement_.knowledge().dead)) {
-    if (witness->has_ended_without_warning(charter_.members[rank].card.witness, charter_.id))
+    if (witness->has_ended_without_warning(charter_.members[rank].profile.card.witness, charter_.id))
       agreement_.on_cleared(rank);
   }
 }
@@ -86,7 +86,7 @@ void Gossip::warn_bypassed() {
   Witness* const witness = environment_.monitor.witness();
   if (witness == nullptr) return;
   for (const int rank : ranks_in(agreement_.bypassed() & ~warned_))
-    witness->warn(charter_.members[rank].card.witness, charter_.id);
+    witness->warn(charter_.members[rank].profile.card.witness, charter_.id);
   warned_ = agreement_.bypassed();
 }
 

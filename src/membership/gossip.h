@@ -44,7 +44,7 @@ class Gossip {
   };
 
   static Headline headline_of(const Knowledge& knowledge);
-  PeerId process_of(int rank) const { return charter_.members[rank].card.id; }
+  PeerId process_of(int rank) const { return charter_.members[rank].profile.card.id; }
   bool has_ended(int rank) const { return agreement_.knowledge().left[rank] || agreement_.knowledge().dead[rank]; }
   bool may_answer(int rank) const { return !has_ended(rank) && subscription_.state(rank) == PeerState::alive; }
   Contact& adopt(int rank);

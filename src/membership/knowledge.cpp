@@ -58,9 +58,9 @@ void Progress::merge(const Progress& other) {
 }
 
 void Knowledge::add_applicant(const Newcomer& applicant) {
-  const auto place =
-      std::ranges::lower_bound(applicants, applicant.card.id, {}, [](const Newcomer& each) { return each.card.id; });
-  if (place == applicants.end() || place->card.id != applicant.card.id) {
+  const auto place = std::ranges::lower_bound(applicants, applicant.profile.card.id, {},
+                                              [](const Newcomer& each) { return each.profile.card.id; });
+  if (place == applicants.end() || place->profile.card.id != applicant.profile.card.id) {
     applicants.insert(place, applicant);
     if (applicants.size() > kMaxNewcomers) applicants.pop_back();
   } else if (std::tie(place->ticket, place->lapses, place->sponsor) <

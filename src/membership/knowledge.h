@@ -3,7 +3,7 @@
 
 #include <bitset>
 
-#include "peers/subscription.h"
+#include "membership/profile.h"
 
 namespace taketurns::collective {
 
@@ -19,18 +19,19 @@ std::vector<int> ranks_in(const RankSet& set);
 
 /// A process that asks to become a member.
 struct Newcomer {
-  PeerCard card;
-  Address address;
+  /// It is listed at a wildcard if it listens on all addresses of its sponsor's host.
+  Profile profile;
   uint64_t ticket = 0;   // It tells this request from the process's others.
   uint32_t sponsor = 0;  // The rank that it has asked.
   uint64_t lapses = 0;   // It grows each time that it falls silent, and each time that it is heard again.
 
-  bool is(const Newcomer& other) const { return card.id == other.card.id && ticket == other.ticket; }
+  bool is(const Newcomer& other) const { return profile.card.id == other.profile.card.id && ticket == other.ticket; }
   bool is_silent() const { return lapses % 2 != 0; }
   bool operator==(const Newcomer& other) const { return is(other) && lapses == other.lapses; }
 
   static void fields(auto& self, auto& codec) {
-    codec(self.card, self.address, self.ticket, self.sponsor, self.lapses);
+    codec(self.profile, self.ticket, self.sponsor, self.lapses);
+    codec.require(self.profile.name.empty() && self.profile.text_size() <= sizeof(Address));
   }
 };
 

@@ -40,15 +40,9 @@ Series& Lobby::series_of(const Ticket& ticket) {
 }
 
 Blob Lobby::on_greeting(PeerId sender, const Address& from, bool is_reply, ByteSpan bytes) {
-  const ByteSpan bytes_as_sent = bytes;
   std::optional<Greeting> greeting = take_record<Greeting>(bytes);
-  if (!greeting) return {};
+  if (!greeting) return registry_.on_greeting(sender, from, is_reply, bytes);
   greeting->seat.card.id = sender;
-  if (greeting->is_application) {
-    if (is_reply) return {};
-    registry_.on_application(*greeting, from);
-    return {bytes_as_sent.begin(), bytes_as_sent.end()};  // It tells the applicant that this endpoint answers.
-  }
   const auto serial = serials_.find({std::string(greeting->name), greeting->generation, greeting->to});
   const auto open = serial != serials_.end() ? open_.find(serial->second) : open_.end();
   const bool is_for_it = open != open_.end() && (greeting->generation || open->second.ticket.list == greeting->list);

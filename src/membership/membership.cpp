@@ -40,7 +40,7 @@ Membership::Membership(Environment& environment, const GroupOptions& options, co
       silence_(options.silence),
       has_charter_(charter != nullptr),
       callbacks_(std::move(callbacks)),
-      directory_(environment.transport, options, environment.look_up),
+      directory_(environment.transport, options, charter, environment.look_up),
       roster_{.transport = environment.transport,
               .name = options.name,
               .rank = options.rank,
@@ -82,7 +82,7 @@ void Membership::watch_known_processes(const Charter* charter) {
     // The newcomers come last. Their applications have disproved all earlier news of them.
     for (int rank = roster_.size() - 1; rank >= 0; --rank) {
       if (charter->members[rank].previous) subscription_.believe_earlier_news();
-      if (rank != roster_.rank) subscription_.add(rank, charter->members[rank].card);
+      if (rank != roster_.rank) subscription_.add(rank, charter->members[rank].profile.card);
     }
     for (const int rank : meeting_.unmet()) subscription_.watch(rank, Watch::neighbour);
     return;

@@ -1,7 +1,7 @@
 // What the ranks of a group send each other through their endpoints' monitors.
 #pragma once
 
-#include "peers/subscription.h"
+#include "membership/profile.h"
 
 namespace taketurns::collective {
 
@@ -14,6 +14,15 @@ struct Seat {
 
   bool is(const Seat& other) const { return card.id == other.card.id && serial == other.serial; }
 };
+
+/// The first field of all that goes through PeerLinks::greet().
+enum class GreetingKind : uint8_t { meeting, request, answer };
+
+void code_kind(auto& codec, GreetingKind kind) {
+  GreetingKind found = kind;
+  codec(found);
+  codec.require(found == kind);
+}
 
 /// A joining rank sends this to each neighbour's address, and gets the same in reply.
 struct Greeting {
@@ -31,8 +40,6 @@ struct Greeting {
   bool partner_is_new = false;  // That process has replaced another.
   /// Why it refuses, or else how its last such group ended; see to_reason().
   std::string_view farewell;
-  /// The sender is no member, and asks to become one. The serial is then its Newcomer::ticket.
-  bool is_application = false;
   /// A second process that claims a rank must show that it lives. It is refused with this, and repeats it from then on.
   uint64_t challenge = 0;
 
@@ -43,10 +50,39 @@ struct Greeting {
 
   static void fields(auto& self, auto& codec) {
     auto& witness = self.seat.card.witness;
+    code_kind(codec, GreetingKind::meeting);
     codec(self.name, self.generation, self.list, self.from, self.to, witness.id, witness.port, self.seat.serial,
-          self.listed, self.earlier, self.partner, self.met, self.partner_is_new, self.farewell, self.is_application,
-          self.challenge);
+          self.listed, self.earlier, self.partner, self.met, self.partner_is_new, self.farewell, self.challenge);
     codec.require(self.name.size() <= kMaxGroupNameLength && self.from <= INT32_MAX && self.to <= INT32_MAX);
+  }
+};
+
+/// A process that wants to become a member sends this to some that are.
+struct JoinRequest {
+  static constexpr size_t kMaxAhead = 8;
+
+  std::string_view name;
+  Profile applicant;  // It is listed at the address that it listens on.
+  uint64_t ticket = 0;
+  /// The members that it asked first. Programs add up the ranks' counts of applicants, so only one may count it.
+  std::vector<PeerId> ahead;
+
+  static void fields(auto& self, auto& codec) {
+    code_kind(codec, GreetingKind::request);
+    codec(self.name, self.applicant, self.ticket);
+    code_list(codec, self.ahead, kMaxAhead);
+    codec.require(self.name.size() <= kMaxGroupNameLength && self.applicant.text_size() == 0);
+  }
+};
+
+struct JoinAnswer {
+  uint64_t ticket = 0;
+  bool is_member = false;
+  std::optional<Profile> referral;  // Another member to ask, in case this one dies.
+
+  static void fields(auto& self, auto& codec) {
+    code_kind(codec, GreetingKind::answer);
+    codec(self.ticket, self.is_member, self.referral);
   }
 };
 
@@ -100,6 +136,18 @@ struct Envelope {
 inline Blob encode(const Greeting& greeting) {
   Blob bytes;
   append_record(bytes, greeting, greeting.name.size() + greeting.farewell.size());
+  return bytes;
+}
+
+inline Blob encode(const JoinRequest& request) {
+  Blob bytes;
+  append_record(bytes, request, request.name.size());
+  return bytes;
+}
+
+inline Blob encode(const JoinAnswer& answer) {
+  Blob bytes;
+  append_record(bytes, answer, answer.referral ? answer.referral->text_size() : 0);
   return bytes;
 }
 

@@ -1,6 +1,7 @@
 #include "membership/registry.h"
 
 #include "base/wildcard.h"
+#include "membership/unreachable.h"
 
 namespace taketurns::collective {
 namespace {
@@ -19,7 +20,7 @@ void Registry::on_message(PeerId sender, const Envelope& envelope) {
   const auto rank = static_cast<int>(envelope.sender);
   if (const auto open = voters_.find(voter); open != voters_.end()) {
     if (const auto knowledge = parse_knowledge(std::as_bytes(std::span(notice.text))))
-      open->second(sender, rank, *knowledge);
+      open->second.on_knowledge(sender, rank, *knowledge);
   } else if (const auto last = last_knowledge_.find(voter); last != last_knowledge_.end() && notice.code == 0) {
     tell(voter, sender, rank, last->second, true);
   }
@@ -41,12 +42,36 @@ uint64_t Registry::tell(const Voter& from, PeerId process, int rank, ByteSpan kn
                                        .notice = {Notice::Kind::knowledge, is_last, rank, 0, text_of(knowledge)}}));
 }
 
-void Registry::on_application(const Greeting& greeting, const Address& from) {
+Blob Registry::on_greeting(PeerId sender, const Address& from, bool is_reply, ByteSpan bytes) {
+  if (is_reply) {
+    const std::optional<JoinAnswer> answer = take_record<JoinAnswer>(bytes);
+    const auto awaited = answer ? awaited_.find(answer->ticket) : awaited_.end();
+    if (awaited != awaited_.end() && awaited->second.callbacks.on_answer)
+      awaited->second.callbacks.on_answer(*answer, sender, from);
+    return {};
+  }
+  const std::optional<JoinRequest> request = take_record<JoinRequest>(bytes);
+  if (!request || request->applicant.card.id != sender || request->applicant.listed.port == 0) return {};
+  on_request(*request, from);
+  const auto voter =
+      std::ranges::find_if(voters_, [&](const auto& entry) { return entry.second.name == request->name; });
+  const bool is_member = voter != voters_.end();
+  return encode(JoinAnswer{request->ticket, is_member, is_member ? voter->second.refer() : std::nullopt});
+}
+
+void Registry::on_request(JoinRequest request, const Address& from) {
   forget_silent_applicants();
-  if (std::ranges::count(used_tickets_, std::pair(greeting.seat.card.id, greeting.seat.serial)) > 0) return;
-  const Address address = is_wildcard(greeting.listed) ? from.with_port(greeting.listed.port) : greeting.listed;
-  applicants_[{std::string(greeting.name), address}] = {{greeting.seat.card, address, greeting.seat.serial},
-                                                        monitor_.now()};
+  Profile& profile = request.applicant;
+  if (std::ranges::count(used_tickets_, std::pair(profile.card.id, request.ticket)) > 0) return;
+  if (is_wildcard(profile.listed)) {
+    profile.routes = {from.with_port(profile.listed.port)};
+    if (!is_loopback(from)) profile.listed = profile.route();
+  }
+  const std::string name(request.name);
+  std::erase_if(applicants_, [&](const auto& entry) {
+    return entry.first.first == name && entry.second.newcomer.profile.route() == profile.route();
+  });
+  applicants_[{name, profile.card.id}] = {{profile, request.ticket}, request.ahead, monitor_.now()};
 }
 
 void Registry::forget_silent_applicants() {
@@ -54,19 +79,19 @@ void Registry::forget_silent_applicants() {
                 [this](const auto& entry) { return entry.second.heard + PeerMonitor::kSilentAfter < monitor_.now(); });
 }
 
-std::vector<Newcomer> Registry::applicants(const std::string& name) {
+std::vector<Registry::Applicant> Registry::applicants(const std::string& name) {
   forget_silent_applicants();
-  std::vector<Newcomer> found;
+  std::vector<Applicant> found;
   for (const auto& [key, applicant] : applicants_) {
-    if (key.first == name) found.push_back(applicant.newcomer);
+    if (key.first == name) found.push_back(applicant);
   }
   return found;
 }
 
 void Registry::forget(const Newcomer& applicant) {
   std::erase_if(applicants_, [&](const auto& entry) { return entry.second.newcomer.is(applicant); });
-  if (std::ranges::count(used_tickets_, std::pair(applicant.card.id, applicant.ticket)) > 0) return;
-  used_tickets_.emplace_back(applicant.card.id, applicant.ticket);
+  if (std::ranges::count(used_tickets_, std::pair(applicant.profile.card.id, applicant.ticket)) > 0) return;
+  used_tickets_.emplace_back(applicant.profile.card.id, applicant.ticket);
   if (used_tickets_.size() > kMaxRemembered) used_tickets_.pop_front();
 }
 
@@ -74,7 +99,7 @@ void Registry::welcome(const Newcomer& newcomer, int rank, ByteSpan charter) {
   for (size_t start = 0; start < charter.size(); start += kWelcomePart) {
     const ByteSpan part = charter.subspan(start, std::min(kWelcomePart, charter.size() - start));
     const bool is_last = start + part.size() == charter.size();
-    monitor_.send(newcomer.card.id,
+    monitor_.send(newcomer.profile.card.id,
                   encode(Envelope{.to = newcomer.ticket,
                                   .notice = {Notice::Kind::welcome, is_last, rank, start, text_of(part)}}));
   }
@@ -90,21 +115,21 @@ void Registry::on_welcome(PeerId sender, const Envelope& envelope) {
   ByteSpan bytes = std::as_bytes(std::span(text));
   const std::optional<Charter> charter = notice.code != 0 ? take_record<Charter>(bytes) : std::nullopt;
   if (charter && notice.rank < std::ssize(charter->members) &&
-      charter->members[notice.rank].card.id == monitor_.card().id) {
+      charter->members[notice.rank].profile.card.id == monitor_.card().id) {
     Awaited& request = awaited->second;
     request.parts.erase(sender);
     if (request.entered == charter->id) return;
-    const OnWelcome enter = request.on_welcome;
+    const auto enter = request.callbacks.on_welcome;
     if (!enter) return decline(*charter, notice.rank, sender);
     request.entered = charter->id;
     give_up_welcome(envelope.to);
-    enter(*charter, notice.rank);
+    enter(*charter, notice.rank, sender);
   }
 }
 
 void Registry::give_up_welcome(uint64_t ticket) {
   const auto awaited = awaited_.find(ticket);
-  if (awaited == awaited_.end() || !std::exchange(awaited->second.on_welcome, nullptr)) return;
+  if (awaited == awaited_.end() || !std::exchange(awaited->second.callbacks, {}).on_welcome) return;
   given_up_.push_back(ticket);
   if (given_up_.size() <= kMaxRemembered) return;
   awaited_.erase(given_up_.front());
@@ -118,7 +143,7 @@ void Registry::decline(const Charter& charter, int rank, PeerId member) {
   if (!voters_.try_emplace(voter).second) return;
   leave(voter, encode(last));
   for (int other = 0; other < std::ssize(charter.members); ++other) {
-    if (charter.members[other].card.id == member) tell(voter, member, other, encode(last), true);
+    if (charter.members[other].profile.card.id == member) tell(voter, member, other, encode(last), true);
   }
 }
 

@@ -49,7 +49,7 @@ Succession::Succession(Environment& environment, Membership& membership, const G
       timer_(environment.transport, [this] { review(); }) {
   if (charter != nullptr) enter(charter->id);
   for (const Charter::Member& member : charter_.members) {
-    if (member.ticket != 0) environment.lobby.registry().forget({.card = member.card, .ticket = member.ticket});
+    if (member.ticket != 0) environment.lobby.registry().forget({member.profile, member.ticket});
   }
 }
 
@@ -60,7 +60,8 @@ Succession::~Succession() {
 void Succession::enter(uint64_t id) {
   has_entered_ = true;
   charter_.id = id;
-  environment_.lobby.registry().enter({id, roster_.rank}, std::bind_front(&Succession::on_knowledge, this));
+  environment_.lobby.registry().enter({id, roster_.rank}, {std::bind_front(&Succession::on_knowledge, this),
+                                                           roster_.name, std::bind_front(&Succession::referral, this)});
 }
 
 // The first rank's seat is in no other group. That of a group of one has no serial.
@@ -92,12 +93,13 @@ void Succession::stop_awaiting_newcomers() {
 
 Succession::Ballots& Succession::engage() {
   if (ballots_) return *ballots_;
-  for (auto rank = static_cast<int>(charter_.members.size()); rank < roster_.size(); ++rank) {
-    charter_.members.push_back({roster_.seat_of(rank).value().card, roster_.members[rank],
-                                roster_.directory.is_named(rank) ? options_.member_names[rank] : ""});
+  for (int rank = 0; rank < roster_.size(); ++rank) {
+    const Profile profile = roster_.directory.profile_of(rank, card_of(rank));
+    (rank < std::ssize(charter_.members) ? charter_.members[rank] : charter_.members.emplace_back()).profile = profile;
   }
   // A group of one began without a witness.
-  if (roster_.size() == 1 && options_.trust_closed_ports) charter_.members[0].card = environment_.monitor.card();
+  if (roster_.size() == 1 && options_.trust_closed_ports)
+    charter_.members[0].profile.card = environment_.monitor.card();
   ballots_ = std::make_unique<Ballots>(*this, roster_);
   return *ballots_;
 }
@@ -105,11 +107,47 @@ Succession::Ballots& Succession::engage() {
 void Succession::on_knowledge(PeerId process, int sender, const Knowledge& knowledge) {
   if (std::cmp_not_equal(knowledge.size, roster_.size()) || sender >= roster_.size() || sender == roster_.rank) return;
   Gossip& gossip = engage().gossip;
-  if (charter_.members[sender].card.id == process) gossip.on_heard(sender, knowledge);
+  if (card_of(sender).id == process) gossip.on_heard(sender, knowledge);
   timer_.fire_by(roster_.transport.awake());
 }
 
-std::vector<Newcomer> Succession::applicants() const { return environment_.lobby.registry().applicants(roster_.name); }
+PeerCard Succession::card_of(int rank) const {
+  if (rank < std::ssize(charter_.members)) return charter_.members[rank].profile.card;
+  return roster_.seat_of(rank).value_or(Seat()).card;
+}
+
+std::vector<Newcomer> Succession::applicants() const {
+  std::vector<Newcomer> all;
+  for (const auto& applicant : environment_.lobby.registry().applicants(roster_.name))
+    all.push_back(applicant.newcomer);
+  return all;
+}
+
+size_t Succession::own_applicants() const {
+  const auto is_member = [this](PeerId process) {
+    for (int rank = 0; rank < roster_.size(); ++rank) {
+      if (card_of(rank).id == process && rank != roster_.rank && membership_.is_present(rank)) return true;
+    }
+    return false;
+  };
+  return std::ranges::count_if(environment_.lobby.registry().applicants(roster_.name),
+                               [&](const auto& applicant) { return std::ranges::none_of(applicant.ahead, is_member); });
+}
+
+// That is the next rank on another host, if there is one. It must fit in one note, so it has no name.
+std::optional<Profile> Succession::referral() const {
+  std::optional<int> chosen;
+  for (int step = 1; step < roster_.size(); ++step) {
+    const int rank = (roster_.rank + step) % roster_.size();
+    if (!membership_.is_present(rank)) continue;
+    const bool is_elsewhere = roster_.members[rank].host != roster_.members[roster_.rank].host;
+    if (!chosen || is_elsewhere) chosen = rank;
+    if (is_elsewhere) break;
+  }
+  if (!chosen || !roster_.directory.listed(*chosen)) return std::nullopt;
+  const Profile profile = roster_.directory.profile_of(*chosen, card_of(*chosen));
+  return Profile{profile.card, profile.route(), "", {}, profile.introduced, profile.nics};
+}
 
 void Succession::review() {
   if (has_ended_) return;
@@ -211,7 +249,7 @@ std::optional<Error> Succession::check_deadlines() {
                                                 membership_.name(roster_.rank)));
 }
 
-// Three ranks welcome a newcomer, in case one of them dies.
+// Several ranks welcome a newcomer, in case one dies. Only those that it asks can reach one behind NAT.
 Succession::Next Succession::next() const {
   const Decision& decision = ballots_->agreement.knowledge().proposal;
   const auto new_rank = [&](int old) { return static_cast<int>((decision.survivors & first_ranks(old)).count()); };
@@ -227,9 +265,11 @@ Succession::Next Succession::next() const {
   }
   next.options = next.charter.options_for(rank, options_);
   next.options.timeout = membership_.timeout();
+  const std::vector<Newcomer> asking = applicants();
   for (int index = 0; index < std::ssize(decision.newcomers); ++index) {
     const Newcomer& newcomer = decision.newcomers[index];
-    if (rank == 0 || rank == survivors - 1 || std::cmp_equal(newcomer.sponsor, roster_.rank))
+    if (rank == 0 || rank == survivors - 1 || std::cmp_equal(newcomer.sponsor, roster_.rank) ||
+        std::ranges::any_of(asking, std::bind_front(&Newcomer::is, newcomer)))
       next.to_welcome.emplace_back(survivors + index, newcomer);
   }
   return next;

@@ -48,8 +48,8 @@ class Succession {
   bool is_ready() const { return is_ready_; }
   /// Whether there may be a next generation with this rank's vote. Its goodbye would then be taken for an abstention.
   bool is_bound() const;
-  /// Those that have asked this rank to let them in.
-  std::vector<Newcomer> applicants() const;
+  /// How many are asking this rank to let them in, and no member before it.
+  size_t own_applicants() const;
 
  private:
   struct Ballots {
@@ -60,6 +60,9 @@ class Succession {
   };
 
   void enter(uint64_t id);
+  std::vector<Newcomer> applicants() const;
+  PeerCard card_of(int rank) const;
+  std::optional<Profile> referral() const;
   Ballots& engage();
   void on_knowledge(PeerId process, int sender, const Knowledge& knowledge);
   void review();

@@ -10,7 +10,7 @@ namespace taketurns {
 /// reordered. Either end may forget its state. Its unsent messages are then lost, and one may arrive twice.
 class MessagePipe {
  public:
-  static constexpr size_t kMaxMessageSize = 64 << 10;
+  static constexpr size_t kMaxMessageSize = 128 << 10;
 
   /// `first` must not be below the end() of any earlier pipe to this peer.
   explicit MessagePipe(uint64_t first) : oldest_(first), next_(first) {}

@@ -111,10 +111,11 @@ NoteHeader PeerLinks::header_for(PeerId peer, const Link& link) const {
           .wants_call = link.interval != kForever && link.unanswered > 1};
 }
 
-void PeerLinks::note_contact(Link& link, bool is_mutual) {
+void PeerLinks::note_contact(Link& link, const Address& from, bool is_mutual) {
   const Time now = core_.awake();
   link.unheard = 0;
   link.contact.heard = now;
+  link.contact.address = from;
   if (!is_mutual) return;
   link.contact.reached = now;
   link.contact.missed = 0;
@@ -129,7 +130,7 @@ Blob PeerLinks::on_request(const Address& from, ByteSpan note) {
     return reply;
   }
   Link& link = link_to(header->from);
-  note_contact(link, header->hears);
+  note_contact(link, from, header->hears);
   if (header->kind == Kind::greeting) {
     const Blob reply = callbacks_.on_greeting(header->from, from, false, note);
     return reply.empty() ? reply : greeting_note(reply);
@@ -157,7 +158,7 @@ void PeerLinks::on_reply(const Address& asked, ByteSpan note) {
   }
   const Time now = core_.awake();
   Link& link = link_to(header->from);
-  note_contact(link, true);
+  note_contact(link, asked, true);
   link.contact.dialled = now;
   link.answered_at = asked;
   link.credit = kNotesPerReply;

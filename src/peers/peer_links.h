@@ -26,6 +26,7 @@ class PeerLinks {
     int missed = 0;              // How many probes have gone unanswered since that one.
     Time asked{};                // When the first of them was sent.
     Time dialled = Time::min();  // The last reply to a probe of this end's, or the first probe since.
+    Address address;             // Where the last note came from. Its port need not be one to dial.
   };
 
   struct Callbacks {
@@ -82,7 +83,7 @@ class PeerLinks {
   Blob greeting_note(ByteSpan greeting) const;
   Blob on_request(const Address& from, ByteSpan note);
   void on_reply(const Address& asked, ByteSpan note);
-  void note_contact(Link& link, bool is_mutual);
+  void note_contact(Link& link, const Address& from, bool is_mutual);
   void serve_all();
   void serve(PeerId peer, Link& link);
   void transmit(PeerId peer, Link& link);

@@ -83,8 +83,19 @@ FlowStatistics OutboundFlow::statistics() const {
   FlowStatistics statistics = totals_;
   statistics.peer = peer().value_or(Address{});
   if (session_) session_->describe(statistics);
-  if (!session_ || session_->unanswered_for() > StreamEnd::kStallAfter / 2) statistics.activity = FlowActivity::stalled;
+  if (is_unanswered()) statistics.activity = FlowActivity::stalled;
   return statistics;
+}
+
+std::optional<FlowStatistics> OutboundFlow::udp_path() const {
+  if (!udp_ || !peer()) return std::nullopt;
+  FlowStatistics path{.peer = *peer()};
+  udp_->describe_path(path);
+  return path;
+}
+
+bool OutboundFlow::is_unanswered() const {
+  return !session_ || session_->unanswered_for() > StreamEnd::kStallAfter / 2;
 }
 
 std::optional<std::string_view> OutboundFlow::broken_invariant() const {

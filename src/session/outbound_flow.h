@@ -42,7 +42,11 @@ class OutboundFlow final : public StreamFlow {
   BurstPart& burst_part() override { return burst_part_; }
   /// Returns the handshake for the peer's own key if it has one, and else for the endpoint's key.
   Handshake& handshake() { return peer_key_ ? peer_key_->handshake : context_.handshake; }
+  /// It reads every stream, and the next two read none.
   FlowStatistics statistics() const;
+  /// As Core::udp_paths().
+  std::optional<FlowStatistics> udp_path() const;
+  bool is_unanswered() const;
   void measure(int change, Bytes delivered) override;
   /// Reading the streams takes time in proportion to their number.
   void report_to_meter(bool reads_streams);

@@ -49,6 +49,7 @@ class OutboundSession final : public FlowSession,
   Duration blocked_for(const LostData& lost) const override;
   const FlowControl& control() const { return control_; }
   void describe(FlowStatistics& statistics) const override;
+  void describe_path(FlowStatistics& statistics) const { control_.describe(statistics); }
   std::string_view guard_state() const override { return control_.status().guard; }
   std::optional<std::string_view> broken_invariant() const;
 

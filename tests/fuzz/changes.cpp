@@ -16,7 +16,18 @@ using namespace std::chrono_literals;
 
 constexpr int kRanks = 3;
 
+template <class Record>
+void check_round_trip(ByteSpan bytes) {
+  if (const std::optional<Record> record = take_record<Record>(bytes)) {
+    const Blob once = encode(*record);
+    if (encode(take_record<Record>(bytes = once).value()) != once) std::abort();
+  }
+}
+
 void parse(ByteSpan bytes) {
+  check_round_trip<Charter>(bytes);
+  check_round_trip<JoinRequest>(bytes);
+  check_round_trip<JoinAnswer>(bytes);
   if (const std::optional<Knowledge> knowledge = parse_knowledge(bytes)) {
     if (parse_knowledge(encode(*knowledge)) != knowledge) std::abort();
     Agreement agreement(0, static_cast<int>(knowledge->size));
@@ -25,11 +36,8 @@ void parse(ByteSpan bytes) {
     agreement.advance();
     if (encode(agreement.knowledge()).size() > MessagePipe::kMaxMessageSize) std::abort();
   }
-  if (const std::optional<Charter> charter = take_record<Charter>(bytes)) {
+  if (const std::optional<Charter> charter = take_record<Charter>(bytes))
     charter->options_for(0, {.members = {Address()}});
-    const Blob once = encode(*charter);
-    if (encode(take_record<Charter>(bytes = once).value()) != once) std::abort();
-  }
 }
 
 struct Process {
@@ -74,7 +82,14 @@ class Plausible {
   Charter charter() {
     Charter made{number(), number(), number()};
     for (uint32_t left = number(); left > 0; --left)
-      made.members.push_back({{number()}, address(), input_.ConsumeRandomLengthString(4), number()});
+      made.members.push_back({profile(input_.ConsumeRandomLengthString(4)), number()});
+    return made;
+  }
+
+  Profile profile(const std::string& name) {
+    Profile made{
+        {number()}, number(3) == 0 ? Address().with_port(1) : address(), name, std::vector(number(1), address())};
+    input_.ConsumeData(made.nics.data(), number(12));
     return made;
   }
 
@@ -83,7 +98,7 @@ class Plausible {
   Address address() { return addresses_[number(kRanks)]; }
   std::vector<Newcomer> newcomers() {
     std::vector<Newcomer> made(number(2));
-    for (Newcomer& each : made) each = {{number()}, address(), number(), number()};
+    for (Newcomer& each : made) each = {profile(""), number(), number()};
     return made;
   }
 
@@ -121,7 +136,14 @@ void play(FuzzedDataProvider input) {
     queue.run_until(queue.now() + 5ms);
     const auto from = static_cast<int>(draw.number(kRanks - 1));
     const auto to = static_cast<int>(draw.number(kRanks - 1));
-    const uint32_t kind = draw.number(3);
+    const uint32_t kind = draw.number(4);
+    if (kind == 4) {
+      hosts[kRanks].run([&] {
+        processes[kRanks]->environment.lobby.registry().on_greeting(from + 1, addresses[to], true,
+                                                                    encode(JoinAnswer{1, true, draw.profile("")}));
+      });
+      continue;
+    }
     if (kind == 1) {
       const Blob charter = encode(draw.charter());
       const Notice welcome{

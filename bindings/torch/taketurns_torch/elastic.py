@@ -12,7 +12,7 @@ from typing import Any, NoReturn
 import torch
 from torch.distributed import distributed_c10d as c10d
 
-from . import NAME, caches, extension, held_signals, objects
+from . import NAME, caches, extension, held_signals, network, objects
 from . import join as joining
 from .lookup import native_group
 from .options import Options
@@ -54,7 +54,9 @@ def grow(newcomers: int = 1, patience: timedelta | None = None) -> Any:
 
 def address() -> str:
     """What a newcomer needs in order to join through this rank. It holds no secret."""
-    return f"{_ours(None).address()}/{joining.launch_nonce()}"
+    first, _, name = _ours(None).address().partition("/")
+    others = network.other_addresses(_ours(None).endpoint(), network.host_in(first))
+    return f"{','.join([first, *others])}/{name}/{joining.launch_nonce()}"
 
 
 def join(

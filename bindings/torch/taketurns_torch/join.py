@@ -6,7 +6,6 @@ import dataclasses
 import hashlib
 import socket
 import time
-import types
 import warnings
 import weakref
 from collections.abc import Callable
@@ -124,8 +123,7 @@ def join_running(member: str, name: str, nonce: str, timeout: float, options: Op
     key_file, interface, settings, group_settings = _split(options)
     native = _load()
     job.warn_once(job.keys.warning(key_file))
-    in_place_of_store = types.SimpleNamespace(host=member.rpartition(":")[0].strip("[]"))
-    offer = network.offer(interface, in_place_of_store, job.warn_once)
+    offer, member = network.approach(interface, member, job.warn_once)
     endpoint = _lone_endpoint(job.keys.derive(key_file, nonce), offer, settings)
     return native.join_running(endpoint, member, name, timeout, group_settings)
 
@@ -182,7 +180,7 @@ def join(request: Any, options: Options) -> Any:
 
     interfaces = network.interfaces_at(host, offer)
     endpoint = native.share_endpoint(key, network.with_port(host, 0), interfaces, settings, local_ranks)
-    others = network.other_addresses(endpoint, host) if "," in interfaces else []
+    others = network.other_addresses(endpoint, host)
     addresses = rendezvous.exchange([host, endpoint.port, others])
     members = [
         ",".join([network.with_port(network.as_seen_from(host, peer), port), *more]) for peer, port, more in addresses
@@ -206,7 +204,7 @@ def join(request: Any, options: Options) -> Any:
     if guard is not None:
         guard.start(rendezvous.name, group)
     is_first_on_machine = all(card["machine"] != machine for card in cards[:rank])
-    if is_first_on_machine and host != network.LOOPBACK and not is_subgroup:
+    if is_first_on_machine and any(peer != host for peer, *_ in addresses) and not is_subgroup:
         for text in endpoint.statistics()["warnings"]:
             job.warn_once(text)
     return backend

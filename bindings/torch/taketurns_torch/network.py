@@ -9,6 +9,7 @@ import itertools
 import os
 import re
 import socket
+import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -56,6 +57,21 @@ def offer(interfaces: str, store: Any, warn: Callable[[str], None]) -> Offer:
         except ValueError as error:  # A site may set it for hosts that never run NCCL.
             warn(f"{str(error).removeprefix('taketurns: ')}. The interface that leads to the store is used instead.")
     return toward_store
+
+
+def approach(interfaces: str, member: str, warn: Callable[[str], None]) -> tuple[Offer, str]:
+    """Returns a newcomer's offer and the member's list of addresses, so that the first of each can talk."""
+    addresses = sorted(member.split(","), key=lambda each: address_toward(host_in(each)) == LOOPBACK)
+    for first in addresses:
+        peer = host_in(first)
+        own = offer(interfaces, types.SimpleNamespace(host=peer), warn)
+        if hosts := [host for host in own.hosts if kind_of(host) == kind_of(peer)]:
+            addresses.remove(first)
+            return own._replace(hosts=hosts), ",".join([first.replace(peer, as_seen_from(hosts[0], peer)), *addresses])
+    raise ValueError(
+        f"taketurns: this process at {own.hosts[0]} and the member at {member} have no address family in common; set "
+        "TAKETURNS_INTERFACE to an interface that has one"
+    )
 
 
 def _stated(variable: str) -> str:
@@ -137,8 +153,10 @@ def settle_address(own: Offer, offers: dict[int, Offer], other_machines: list[st
         if all(_is_loopback(offer.hosts[0]) for offer in offers.values()) and other_machines:
             # Debian gives a host's own name to loopback, but the other hosts' names still lead somewhere.
             return address_toward(other_machines[0])
-        if not firm or len({offer.hosts[0] for offer in offers.values()}) == 1:
-            return LOOPBACK  # All are on one machine, so its NIC is no limit.
+        if all(offer.hosts[0] == guess for offer in offers.values()) and not _is_loopback(guess):
+            return guess  # All are on one machine, but a newcomer may not be.
+        if not firm:
+            return LOOPBACK
     if own.named and own.is_tentative():
         return guess
     kind = _common_kind(firm)
@@ -160,7 +178,8 @@ def interfaces_at(host: str, own: Offer) -> str:
 def other_addresses(endpoint: Any, host: str) -> list[str]:
     """Where else the endpoint can be reached, so that the ranks can join although a NIC is dead."""
     addresses = [nic["address"] for nic in endpoint.statistics()["nics"]]
-    return [re.sub("%.*]", "]", each) for each in addresses if each not in (None, with_port(host, endpoint.port))]
+    others = [each for each in addresses if each not in (None, with_port(host, endpoint.port))]
+    return [re.sub("%.*]", "]", each) for each in others if len(addresses) > 1]
 
 
 def as_seen_from(own: str, peer: str) -> str:
@@ -170,6 +189,10 @@ def as_seen_from(own: str, peer: str) -> str:
 
 def with_port(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def host_in(address: str) -> str:
+    return address.rpartition(":")[0].strip("[]")
 
 
 def _without_zone(host: str) -> str:

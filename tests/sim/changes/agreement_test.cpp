@@ -56,7 +56,7 @@ class Trial {
     Agreement::Request request{.progress = {held_[rank], 5}, .newcomers = static_cast<uint32_t>(pick(3))};
     if (random_.chance(0.05)) request.excluded.set(pick(size_));
     if (random_.chance(0.2)) request.unreached.set(pick(size_));
-    if (random_.chance(0.2)) ranks_[rank].set_applicants({{.card = {random_.next()}, .ticket = 1}});
+    if (random_.chance(0.2)) ranks_[rank].set_applicants({{.profile = {{random_.next()}}, .ticket = 1}});
     ranks_[rank].request(request);
     advance(rank);
   }
@@ -216,10 +216,10 @@ TEST(Agreement, AQuorumIsMoreThanHalfOfTheLivingOrHalfWithTheLowest) {
 TEST(Knowledge, TheLargestFitsInOneMessage) {
   RankSet every_other;
   for (int rank = 0; rank < kMaxRanksToChange; rank += 2) every_other.set(rank);
-  const std::vector newcomers(
-      kMaxNewcomers,
-      Newcomer{
-          {UINT64_MAX, {UINT64_MAX, UINT64_MAX}}, Address().with_port(65'535), UINT64_MAX, UINT32_MAX, UINT64_MAX});
+  const Address address = Address().with_port(65'535);
+  Profile profile{{UINT64_MAX, {UINT64_MAX, UINT64_MAX}}, address, "", {address}};
+  profile.nics.fill(std::byte{1});
+  const std::vector newcomers(kMaxNewcomers, Newcomer{profile, UINT64_MAX, UINT32_MAX, UINT64_MAX});
   const Knowledge largest{kMaxRanksToChange,
                           every_other,
                           every_other,

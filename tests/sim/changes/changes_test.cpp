@@ -1,7 +1,5 @@
 // Shrinking and growing, in chosen cases.
-#include <numeric>
-
-#include "changes/elastic_job.h"
+#include "changes/expectations.h"
 #include "membership/cuts.h"
 
 namespace taketurns::collective {
@@ -9,31 +7,6 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-std::vector<int> all_but(int size, const std::set<int>& absent) {
-  std::vector<int> hosts(size);
-  std::iota(hosts.begin(), hosts.end(), 0);
-  std::erase_if(hosts, [&](int host) { return absent.contains(host); });
-  return hosts;
-}
-
-void expect_one_group(const ElasticJob& job, const std::vector<int>& hosts) {
-  EXPECT_EQ(check_record(job.careers), "");
-  EXPECT_EQ(job.working(), hosts);
-  for (const int host : hosts) {
-    const Career& career = job.career(host);
-    ASSERT_FALSE(career.error) << host << ": " << career.error->what();
-    ASSERT_FALSE(career.stays.empty()) << host;
-    ASSERT_EQ(career.stays.back().members.size(), hosts.size()) << host;
-  }
-}
-
-void expect_error(const ElasticJob& job, int host, ErrorCode code, const std::string& text) {
-  const std::optional<Error>& error = job.career(host).error;
-  ASSERT_TRUE(error) << host;
-  EXPECT_EQ(error->code(), code) << error->what();
-  EXPECT_THAT(error->what(), HasSubstr(text));
-}
 
 Duration time_to_go_on(const ElasticJob& job, Time since) {
   Duration most{};
@@ -671,10 +644,10 @@ TEST(Grow, ALateGreetingDoesNotListAUsedTicketAgain) {
   SimulatedJob job(1);
   job.hosts[0].run([&] {
     Registry& registry = job.process(0).environment.lobby.registry();
-    const Greeting greeting{.name = "world", .seat = {{7}, 1}, .is_application = true};
-    registry.on_application(greeting, Address::ipv4(1, 1));
-    registry.forget(registry.applicants("world").at(0));
-    registry.on_application(greeting, Address::ipv4(1, 1));
+    const Blob request = encode(JoinRequest{"world", {{7}, Address::ipv4(1, 1)}, 1});
+    registry.on_greeting(7, Address::ipv4(1, 1), false, request);
+    registry.forget(registry.applicants("world").at(0).newcomer);
+    registry.on_greeting(7, Address::ipv4(1, 1), false, request);
     EXPECT_THAT(registry.applicants("world"), IsEmpty());
   });
   job.pass(1ms);
@@ -686,14 +659,15 @@ TEST(Grow, ANewcomerDeclinesASecondWelcomeForOneTicket) {
   const auto registry = [&](int host) -> Registry& { return job.process(host).environment.lobby.registry(); };
   std::vector<uint64_t> entered;
   std::vector<uint64_t> declined;
-  job.hosts[1].run(
-      [&] { registry(1).await_welcome(1, [&](const Charter& charter, int) { entered.push_back(charter.id); }); });
+  job.hosts[1].run([&] {
+    registry(1).await_welcome(1, {[&](const Charter& charter, int, PeerId) { entered.push_back(charter.id); }});
+  });
   job.hosts[0].run([&] {
     const PeerCard newcomer = job.process(1).monitor.card();
     for (const uint64_t id : {7, 7, 8}) {
-      registry(0).enter({id, 0}, [&, id](PeerId, int, const Knowledge&) { declined.push_back(id); });
-      registry(0).welcome({.card = newcomer, .ticket = 1}, 1,
-                          encode(Charter{.id = id, .members = {{job.process(0).monitor.card()}, {newcomer}}}));
+      registry(0).enter({id, 0}, {[&, id](PeerId, int, const Knowledge&) { declined.push_back(id); }});
+      registry(0).welcome({.profile = {newcomer}, .ticket = 1}, 1,
+                          encode(Charter{.id = id, .members = {{{job.process(0).monitor.card()}}, {{newcomer}}}}));
     }
   });
   job.pass(1s);

@@ -68,12 +68,27 @@ inline std::string check_record(const std::deque<Career>& careers) {
   return "";
 }
 
+struct Cluster {
+  int nics = 1;
+  int ranks_per_name = 0;  // With this, the ranks are listed by name, so many under each.
+};
+
 class ElasticJob : public SimulatedJob {
  public:
   static constexpr Duration kSilence = 2s;
 
-  explicit ElasticJob(int size, uint64_t seed = 1, Duration silence = kSilence, bool tcp_passes = true)
-      : SimulatedJob(size, seed, {.timeout = 5 * silence, .silence = silence}, tcp_passes), latest_(size) {
+  explicit ElasticJob(int size, uint64_t seed = 1, Duration silence = kSilence, bool tcp_passes = true,
+                      const Cluster& cluster = {})
+      : SimulatedJob(size, seed, {.timeout = 5 * silence, .silence = silence}, tcp_passes, 0, cluster.nics),
+        latest_(size) {
+    if (const int each = cluster.ranks_per_name; each > 0) {
+      for (int host = 0; host < size; ++host) {
+        const std::string name = fmt::format("worker{}:{}", host / each, 7000 + host % each);
+        names[name] = {hosts[host].address()};
+        list_by_name(host, name);
+      }
+      for (int host = 0; host < size; ++host) start(host);
+    }
     opens_at_start = false;
     for (int host = 0; host < size; ++host) launch(host, &Program::begin);
   }
@@ -82,9 +97,11 @@ class ElasticJob : public SimulatedJob {
   }
 
   /// The host's process, which is started if need be, asks another's to let it join.
-  void join(int host, int through) {
+  void join(int host, int through, std::optional<Address> listed = {}) {
     if (!hosts[host].is_alive()) start(host);
-    launch(host, [address = options().members[through]](Program& program) { program.apply(address); });
+    launch(host, [own = listed.value_or(hosts[host].address()), member = hosts[through].address()](Program& program) {
+      program.apply(own, member);
+    });
   }
 
   void kill(int host) {
@@ -123,6 +140,8 @@ class ElasticJob : public SimulatedJob {
   }
 
   std::deque<Career> careers;
+  int most_counted = 0;  // The highest sum of the ranks' counts of newcomers.
+  bool takes_newcomers = true;
   size_t count = 16;
   Duration pause = 100ms;
   /// How long a process takes to ask for the next generation.
@@ -149,10 +168,11 @@ class ElasticJob : public SimulatedJob {
 
     void abort() { group_->abort("enough"); }
 
-    void apply(const Address& member) {
+    void apply(const Address& own, const Address& member) {
       GroupOptions options = job_.options();
       options.rank = 0;
-      options.members = {options.members[career_.host], member};
+      options.members = {own, member};
+      options.member_names.clear();
       regroup().apply(options);
     }
 
@@ -179,7 +199,9 @@ class ElasticJob : public SimulatedJob {
         stay().first_sum = stay().first_sum.value_or(job_.now());
         career_.last_sum = job_.now();
         apply_sum();
-        data_[0] > 0 ? change({.newcomers = data_[0], .patience = 1s}) : later(job_.pause, [this] { sum(); });
+        job_.most_counted = std::max(job_.most_counted, data_[0]);
+        data_[0] > 0 && job_.takes_newcomers ? change({.newcomers = data_[0], .patience = 1s})
+                                             : later(job_.pause, [this] { sum(); });
       };
       group_->submit(Planner(stay().rank, stay().members).all_reduce(bytes(data_), DataType::int32, Reduction::sum),
                      {.timeout = job_.options().timeout, .finish = on_end, .id = ++last_id_});

@@ -112,7 +112,7 @@ TEST_P(ChangeSearch, SurvivorsAgreeAndGoOnAndTheOthersAreTold) {
         const ErrorCode code = career.error->code();
         ASSERT_FALSE(only_kills) << host;
         ASSERT_TRUE(code == ErrorCode::excluded || code == ErrorCode::no_quorum ||
-                    (code == ErrorCode::deadline && career.stays.empty()))
+                    ((code == ErrorCode::deadline || code == ErrorCode::peer_silent) && career.stays.empty()))
             << host;
       } else if (!career.ended) {
         ASSERT_THAT(working, testing::Contains(host));

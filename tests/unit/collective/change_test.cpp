@@ -97,6 +97,41 @@ TEST_P(Change, TheOthersGoOnWithoutARankThatGivesItUp) {
 
 INSTANTIATE_ON_EACH_TRANSPORT(Change);
 
+TEST(GroupOfOne, GrowsAlthoughItListsNoPort) {
+  for (const char* listed : {"127.0.0.1:0", "0.0.0.0:0", "localhost:0"}) {
+    const GroupEndpointOptions options{{.listen = Address::ipv4(0, 0), .key = Key::generate()}};
+    const GroupEndpoint first(options);
+    Group alone(first, {.member_names = {listed}});
+    NextGroup joining =
+        Group::begin_join(GroupEndpoint(options), {.members = {Address::ipv4(0x7f000001, first.address().port)}});
+    NextGroup growing = alone.begin_change({.newcomers = 1});
+    std::vector<Group> groups;
+    groups.push_back(joining.get());
+    groups.push_back(growing.get());
+    ASSERT_EQ(groups.back().size(), 2) << listed;
+    expect_to_sum(groups);
+  }
+}
+
+TEST(NewEndpoints, DoNotHideThatARankHasMissedARound) {
+  const Key key = Key::generate();
+  std::vector members(2, Address::ipv4(0x7f000001, 0));
+  const auto open = [&](int rank) { return GroupEndpoint({{.listen = members[rank], .key = key}}); };
+  std::vector<std::optional<GroupEndpoint>> endpoints{open(0), open(1)};
+  for (const int rank : {0, 1}) members[rank] = endpoints[rank]->address();
+  const auto next_round = [&](int rank) {
+    endpoints[rank].reset();
+    return Group(endpoints[rank].emplace(open(rank)), {rank, members});
+  };
+  next_round(0);
+  std::vector<Group> second;
+  second.push_back(next_round(0));
+  const Operation barrier = second[0].barrier();
+  ASSERT_THAT([&] { next_round(1).barrier().wait(); }, fails_with(ErrorCode::aborted, "rank 0 left the group"));
+  second.emplace_back(next_round(1)).barrier().wait();
+  expect_to_sum(second);
+}
+
 TEST(ChangeMisuse, IsRefusedAndChangesNothing) {
   LocalJob job(FlowTransport::udp, 1);
   Group& group = *job.groups[0];

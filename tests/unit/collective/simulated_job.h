@@ -100,9 +100,10 @@ struct Process {
 
 class SimulatedJob {
  public:
-  /// With `machines`, the ranks claim to be on so many in rotation, and are planned for as such.
+  /// With `machines`, the ranks claim to be on so many in rotation, and are planned for as such. A datagram's ends
+  /// number all first NICs, and then all second ones.
   explicit SimulatedJob(int size, uint64_t seed = 1, const GroupOptions& options = {.timeout = kTimeout},
-                        bool tcp_passes = true, uint64_t machines = 0)
+                        bool tcp_passes = true, uint64_t machines = 0, int nics = 1)
       : random_(seed),
         machines_(machines),
         options_(options),
@@ -110,8 +111,9 @@ class SimulatedJob {
         fabric_(queue_, {.route = [](sim::HostId, sim::HostId to) { return std::vector<sim::PortId>{to}; },
                          .filter =
                              [this](const sim::Datagram& datagram) {
-                               return !random_.chance(loss) && passes(datagram) &&
-                                      !is_cut(static_cast<int>(datagram.from), static_cast<int>(datagram.to));
+                               return !random_.chance(loss) && passes(datagram) && !dead_nics.contains(datagram.from) &&
+                                      !dead_nics.contains(datagram.to) &&
+                                      !is_cut(host_of(datagram.from), host_of(datagram.to));
                              }}),
         ranks_(size),
         process_ids_(size) {
@@ -119,6 +121,10 @@ class SimulatedJob {
       fabric_.add_port(Port(kNicRate, 10ms, 20us, random_.branch("port", rank)));
       options_.members.push_back(
           hosts.emplace_back(fabric_, *crypto_, sim::HostOptions(), random_.branch("host", rank)).address());
+    }
+    for (int nic = 0; nics > 1 && nic < nics * size; ++nic) {
+      if (nic >= size) fabric_.add_port(Port(kNicRate, 10ms, 20us, random_.branch("port", nic)));
+      hosts[nic % size].add_nic({kNicRate, Bytes(9000)});
     }
     tcp.passes = tcp_passes;
     tcp.is_running = [this](const Witness::Card& card) {
@@ -165,10 +171,11 @@ class SimulatedJob {
 
   /// For the ranks that start from now on.
   void list_at(int rank, const Address& address) { options_.members[rank] = address; }
-  void list_by_name(int rank) {
+  void list_by_name(int rank) { list_by_name(rank, "worker" + std::to_string(rank) + ":7000"); }
+  void list_by_name(int rank, const std::string& name) {
     for (size_t next = options_.member_names.size(); next < hosts.size(); ++next)
       options_.member_names.push_back(to_string(options_.members[next]));
-    options_.member_names[rank] = "worker" + std::to_string(rank) + ":7000";
+    options_.member_names[rank] = name;
     options_.members[rank] = identity_of(options_.member_names[rank]);
   }
   void list_all(const std::vector<Address>& members) { options_.members = members; }
@@ -299,6 +306,7 @@ class SimulatedJob {
   void pass(Duration time) { queue_.run_until(queue_.now() + time); }
   Time now() const { return queue_.now(); }
   int size() const { return static_cast<int>(ranks_.size()); }
+  int host_of(sim::HostId nic) const { return static_cast<int>(nic) % size(); }
 
   void expect_others_name(int culprit, const std::string& text = "") const {
     for (int rank = 0; rank < size(); ++rank) {
@@ -322,6 +330,7 @@ class SimulatedJob {
   SimulatedTcp tcp;
   std::map<std::string, std::vector<Address>> names;
   double loss = 0;
+  std::set<sim::HostId> dead_nics;  // They pass nothing, and their hosts are not told.
   std::function<bool(const sim::Datagram&)> passes = [](const sim::Datagram&) { return true; };
   std::function<bool(int from, int to)> is_cut = [](int, int) { return false; };
   /// Whether a host refuses packets. If its process has been killed, the witnesses see that too.

@@ -1,0 +1,21 @@
+# Surveys swamped many joining groups
+
+## Found by
+
+The tester of collectives.
+
+## How it showed
+
+Four processes that made 2,500 groups finished no sum in 45 s.
+
+## Cause
+
+Each step of a join read the statistics of all flows for their round trips, and each greeting read one flow's to see whether it was answered. Both walked all the endpoint's streams, and each group adds some.
+
+## Fix
+
+Both now ask the flow for that one figure, which it keeps anyway.
+
+## Test
+
+`groups/surveys-swamp-many-joining-groups`.
