@@ -170,10 +170,10 @@ bool File::read_unless_lost(uint64_t offset, std::span<std::byte> bytes) const {
   return true;
 }
 
-void File::read_past_cache(uint64_t size, const std::function<void(ByteSpan)>& take) const {
+void File::read_past_cache(const FileRange& range, const std::function<void(ByteSpan)>& take) const {
   constexpr size_t kAlignment = 64 << 10;  // No disk has larger blocks.
   constexpr size_t kStep = 4 << 20;        // The kernel reads nothing ahead, so each request must be large.
-  if (size == 0) return;
+  if (range.size == 0) return;
   const File own = reopened();
   {
     // Some file systems refuse direct reads, and others serve them from the cache.
@@ -186,14 +186,16 @@ void File::read_past_cache(uint64_t size, const std::function<void(ByteSpan)>& t
   };
   const auto buffer = std::make_unique_for_overwrite<Buffer>();
   const uint64_t block = std::bit_ceil(std::clamp<uint64_t>(status().st_blksize, 4096, kAlignment));
-  for (uint64_t offset = 0; offset < size;) {
-    const size_t whole_blocks = std::min<uint64_t>(kStep, (size - offset + block - 1) / block * block);
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    const uint64_t start = offset - offset % block;
+    const size_t whole_blocks = std::min<uint64_t>(kStep, (range.end() - start + block - 1) / block * block);
     const DiskCall call("read", name_);
-    const ssize_t count = TEMP_FAILURE_RETRY(::pread(own.descriptor(), buffer->bytes, whole_blocks, offset));
+    const ssize_t count = TEMP_FAILURE_RETRY(::pread(own.descriptor(), buffer->bytes, whole_blocks, start));
     if (count < 0) fail("read");
-    if (count == 0) fail_as_shortened();
-    take({buffer->bytes, std::min<uint64_t>(count, size - offset)});
-    offset += count;
+    const uint64_t end = std::min(start + count, range.end());
+    if (end <= offset) fail_as_shortened();
+    take({&buffer->bytes[offset - start], end - offset});
+    offset = end;
   }
 }
 

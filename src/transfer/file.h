@@ -25,6 +25,13 @@ uint64_t extend_digest(DigestKind kind, uint64_t digest, ByteSpan bytes);
 /// A checksum of a path or the like, which is the same in every release.
 uint64_t checksum(std::string_view text);
 
+struct FileRange {
+  uint64_t end() const { return offset + size; }
+
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
 /// An open regular file. Every failure throws Error(storage), with the path and the cause.
 class File {
  public:
@@ -61,8 +68,8 @@ class File {
   void read(uint64_t offset, std::span<std::byte> bytes) const;
   /// The same, but returns false if the disk has lost some of the bytes. ext4 says so of those of a failed write.
   bool read_unless_lost(uint64_t offset, std::span<std::byte> bytes) const;
-  /// Hands over the first `size` bytes in order, as the disk itself holds them, except for pinned_ranges().
-  void read_past_cache(uint64_t size, const std::function<void(ByteSpan)>& take) const;
+  /// Hands over these bytes in order, as the disk itself holds them, except for pinned_ranges().
+  void read_past_cache(const FileRange& range, const std::function<void(ByteSpan)>& take) const;
   bool has_byte_at(uint64_t offset) const;
 
   /// Also starts the write-back, so that a later sync() has less to wait for.

@@ -97,7 +97,7 @@ uint64_t digest_range(const File& file, DigestKind kind, uint64_t digest, uint64
 
 uint64_t digest_on_disk(const File& file, DigestKind kind, uint64_t size) {
   uint64_t digest = 0;
-  file.read_past_cache(size, [&](ByteSpan bytes) { digest = extend_digest(kind, digest, bytes); });
+  file.read_past_cache({0, size}, [&](ByteSpan bytes) { digest = extend_digest(kind, digest, bytes); });
   return digest;
 }
 

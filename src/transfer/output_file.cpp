@@ -44,7 +44,7 @@ void OutputFile::confirm(const Contents& contents) try {
 
 // What cannot be read from the disk is written to it again.
 void OutputFile::require_on_disk(const Cursor& place, DigestKind kind) {
-  const std::vector<FileRange> pinned = pinned_ranges(file_, place.bytes);
+  const std::vector<FileRange> pinned = pinned_ranges(file_, {0, place.bytes});
   const auto read_digest = [&] { return digest_on_disk(file_, kind, place.bytes); };
   place.ended ? finish(place, read_digest) : require_digest(place, read_digest());
   for (const FileRange& range : pinned) {
@@ -62,8 +62,8 @@ void OutputFile::release() {
   claim_.end_other_claims();
 }
 
-// Equal bytes are written too, since after a failed write the cache may hold them although the disk does not. So each
-// byte has either been read from the disk or been written in this run, and the last check may use the cache.
+// After a failed write the cache may hold bytes although the disk does not. So each byte is either read from the disk
+// or written in this run, and the last check may use the cache.
 void OutputFile::store(const Message& message, DigestKind kind) {
   require_in_place();
   const uint64_t end = message.end.bytes;
@@ -76,8 +76,23 @@ void OutputFile::store(const Message& message, DigestKind kind) {
   } else {
     claim_.end_other_claims();
   }
-  claim_.start() ? file_.write(begin, bytes) : file_.rewrite(begin, bytes);  // Any change takes a claim.
+  if (claim_.start()) {  // Any change takes a claim.
+    file_.write(begin, bytes);
+  } else if (!is_on_disk(begin, bytes)) {
+    if (harmless_length(begin, bytes) < bytes.size()) refuse("another program has written it");
+    file_.rewrite(begin, bytes);
+  }
   size_ = std::max(size(), end);
+}
+
+bool OutputFile::is_on_disk(uint64_t offset, ByteSpan bytes) const {
+  const FileRange range{offset, bytes.size()};
+  bool is_equal = pinned_ranges(file_, range).empty();
+  file_.read_past_cache(range, [&](ByteSpan read) {
+    is_equal = is_equal && std::memcmp(read.data(), bytes.data(), read.size()) == 0;
+    bytes = bytes.subspan(read.size());
+  });
+  return is_equal;
 }
 
 // Until some bytes are synced, only its size can tell a file that a power cut has spoiled whole from a user's.

@@ -40,6 +40,7 @@ class OutputFile {
 
  private:
   size_t harmless_length(uint64_t offset, ByteSpan bytes);
+  bool is_on_disk(uint64_t offset, ByteSpan bytes) const;
   bool is_within_reach(uint64_t offset) const;
   void claim_for(OutputClaim::Write write);
   void discard_from(uint64_t offset, std::string_view difference);

@@ -27,16 +27,16 @@ bool cache_can_hide_the_disk(const File& own) {
 
 }  // namespace
 
-std::vector<FileRange> pinned_ranges(const File& file, uint64_t size) {
-  if (size == 0 || !cache_can_hide_the_disk(file.reopened())) return {};
+std::vector<FileRange> pinned_ranges(const File& file, const FileRange& range) {
+  if (range.size == 0 || !cache_can_hide_the_disk(file.reopened())) return {};
   {
     const DiskCall call("examine", file.name());
     ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   }
   std::vector<FileRange> pinned;
-  for (uint64_t offset = 0; offset < size; offset += kPieceSize) {
+  for (uint64_t offset = range.offset - range.offset % ::getpagesize(); offset < range.end(); offset += kPieceSize) {
     const DiskCall call("examine", file.name());
-    const size_t length = std::min<uint64_t>(kPieceSize, size - offset);
+    const size_t length = std::min<uint64_t>(kPieceSize, range.end() - offset);
     void* const mapping = ::mmap(nullptr, length, PROT_READ, MAP_PRIVATE, file.descriptor(), offset);
     if (mapping == MAP_FAILED && errno == ENODEV) break;  // Its file system has no pages to map.
     if (mapping == MAP_FAILED) throw errno_error("cannot examine " + file.name(), ErrorCode::storage);

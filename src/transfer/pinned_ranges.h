@@ -6,14 +6,9 @@
 
 namespace taketurns::transfer {
 
-struct FileRange {
-  uint64_t offset = 0;
-  size_t size = 0;
-};
-
-/// Returns the parts of the file's first `size` bytes that File::read_past_cache() may take from the cache all the
+/// Returns the parts of the range that File::read_past_cache() may take from the cache all the
 /// same. That needs a file system without strict direct reads, and pages that a mapping, a socket or a journal holds.
 /// No range is longer than a piece.
-std::vector<FileRange> pinned_ranges(const File& file, uint64_t size);
+std::vector<FileRange> pinned_ranges(const File& file, const FileRange& range);
 
 }  // namespace taketurns::transfer

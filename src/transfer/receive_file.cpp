@@ -185,12 +185,17 @@ class FileReceiver final : private TransferEnd::Owner {
   Sync sync_ = Sync::idle;
 };
 
+FileReceiver open_receiver(const TransferOptions& options) try { return FileReceiver(options); } catch (const Error&) {
+  announce_early_failure(options);
+  throw;
+}
+
 }  // namespace
 
 void receive_file(const TransferOptions& options) {
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
   adopt_unnamed_receiver(options);
-  while (FileReceiver(options).run(watchdog) == TransferEnd::Outcome::reopen) {
+  while (open_receiver(options).run(watchdog) == TransferEnd::Outcome::reopen) {
   }
 }
 

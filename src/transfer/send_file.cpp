@@ -190,13 +190,18 @@ class FileSender final : private TransferEnd::Owner {
   bool declared_ = false;
 };
 
+SourceFile open_source(const SendOptions& options) try { return SourceFile(options.file); } catch (const Error&) {
+  announce_early_failure(options, options.to);
+  throw;
+}
+
 }  // namespace
 
 void send_file(const SendOptions& options) {
   if (options.burst <= Bytes(0)) throw Error(ErrorCode::invalid_argument, "a burst must hold at least one byte");
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
   adopt_unnamed_sender(options);
-  SourceFile source(options.file);
+  SourceFile source = open_source(options);
   while (FileSender(options, source).run(watchdog) == TransferEnd::Outcome::reopen) {
   }
   source.require_unchanged();  // The receiver's last check takes as long as reading the file.

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/despite_exceptions.h"
 #include "transfer/name.h"
 
 namespace taketurns::transfer {
@@ -98,6 +99,20 @@ void TransferEnd::announce_failure(Time until) {
   transport().call_at(transport().now() + kIntroductionInterval, [this, until] { announce_failure(until); });
 }
 
+void announce_early_failure(const TransferOptions& options, const std::string& to) noexcept {
+  despite_exceptions([&] {
+    EndpointOptions endpoint = options.endpoint;
+    endpoint.state_folder.clear();
+    EventLoop loop(endpoint);
+    const Statement failure{transfer_id(options.name), random_id(), 0, {.kind = Answer::Kind::failed}, options.name};
+    Introduction introduction(
+        loop.transport(), [&] { return Statement(failure); }, [](const Statement&) {});
+    to.empty() ? introduction.listen() : introduction.offer(to);
+    loop.transport().call_at(loop.transport().now() + kLinger, [&] { loop.stop(); });
+    loop.run();
+  });
+}
+
 Error TransferEnd::explained(const Error& error) const {
   if (error.code() != ErrorCode::peer_silent) return error;
   const std::string_view remedy = has_earlier_end_ ? ". To confirm the file, run both ends again" : "";
@@ -125,8 +140,8 @@ void TransferEnd::hear(const Statement& other) {
   const bool is_leaving = other.answer.kind == Answer::Kind::leaving;
   if (concluded_ && is_leaving && other.transfer == id_) loop_.stop();
   if (concluded_ || is_leaving) return;
-  if (other.transfer == id_) return other_.reset();
   if (other.answer.kind == Answer::Kind::failed) return finished_.note_failed_asker();
+  if (other.transfer == id_) return other_.reset();
   other_ = other;
   finished_.consider(other);
   Stream& stream = owner_.stream();

@@ -97,4 +97,8 @@ class TransferEnd {
   std::optional<Error> error_;
 };
 
+/// Tells a waiting peer that this end has failed before it could run, as when its file cannot be opened. A receiver has
+/// no `to`.
+void announce_early_failure(const TransferOptions& options, const std::string& to = {}) noexcept;
+
 }  // namespace taketurns::transfer

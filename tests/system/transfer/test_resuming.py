@@ -22,7 +22,8 @@ class Resuming(TransferTest):
         self.completes()
         modified = self.transfer.out.stat().st_mtime_ns
         shutil.rmtree(self.transfer.recv_state)
-        self.completes_by_writing_from(0)
+        self.transfer.note_lost_cursor()
+        self.completes()
         self.assertEqual(self.transfer.out.stat().st_mtime_ns, modified)
 
     def test_wiped_sender_state(self):
