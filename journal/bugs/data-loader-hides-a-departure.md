@@ -1,4 +1,4 @@
-# A `DataLoader` hides a rank that has raised from a receive from any source
+# A receive from any source waited although nobody could send
 
 ## Found by
 
@@ -6,18 +6,28 @@ The tester of the clients.
 
 ## How it showed
 
-Two ranks received from any source, and the third raised and exited. All had read from a `DataLoader` with a worker, and the two raised only at their
-timeout (`torch/torch-data-loader-hides-a-rank-that-raised`).
+A worker was killed, or raised and exited, and the remaining ranks all waited for messages. They raised only after `silence` or at their timeout (`torch/any-source-recv-misses-a-death`,
+`torch/torch-data-loader-hides-a-rank-that-raised`, `torch/torch-progress-bar-hides-a-death` and two more).
 
 ## Cause
 
-After [a departure](any-source-misses-a-departure.md), a rank with a signal handler counts as one that could still send. The loader installs one for `SIGCHLD`, and never removes it.
+A rank that has gone may have done its part. The library had [guessed from the kernel's view of threads](ranks-seemed-stuck-that-could-send.md) whether another could still send, and that guess was removed.
 
 ## Fix
 
-None. This is **still open**.
+The bindings say when a wait blocks its whole process. They know the interpreter's threads and the pending callbacks, and no signal handler runs during a wait, so a loader's does not count.
+The receiver asks the ranks one by one, and fails once two rounds find them all blocked, with no message in between.
+
+One guess remains, in PyTorch: 5 s after a death, daemon threads that have never used the backend do not count. C and C++ programs that do not say that they are blocked are **still open**.
+
+## Cost
+
+A PyTorch job fails after 5 s instead of `silence` if a rank has called `os._exit`, all others are blocked, and the next message is a daemon thread's first call.
+
+## Test
+
+`Deadlock.*` in tests/sim/groups, and `test_a_receive_from_any_source_fails_once_nobody_is_left_to_send`.
 
 ## Tried and failed
 
-Dropped on paper: ignoring `SIGCHLD`. All of Python's handlers look alike from outside the interpreter, so that would fail a healthy job that sends when a child ends.
-Ignoring it only in a process with no children would pass the script, but not a job whose loader is at work.
+Dropped on paper: a short `timeout_after_death`, which fails a server whose other workers are still computing.

@@ -31,8 +31,18 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                    .on_passed = [this](uint64_t collectives) { scheduler_.on_finished_elsewhere(collectives); },
                    .on_grace_period = std::bind_front(&Communicator::on_grace_period, this),
                    .collectives_called = [this] { return scheduler_.submitted(); },
-                   .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); }}),
-      point_to_point_(membership_, options.timeout_after_death, [this] { continue_closing(); }),
+                   .on_change = [this] { membership_.has_joined() ? continue_closing() : scheduler_.resume(); },
+                   .on_awaited = [this](int rank) { stopped_ ? void() : point_to_point_.on_awaited(rank); },
+                   .on_call_limit =
+                       [this] {
+                         point_to_point_.on_change_elsewhere();
+                         scheduler_.resume();
+                       }}),
+      point_to_point_(membership_, options.timeout_after_death,
+                      [this] {
+                        continue_ending_calls();
+                        continue_closing();
+                      }),
       scheduler_(environment, membership_, [this] { on_scheduler_change(); }),
       order_(std::bind_front(&Scheduler::submit, &scheduler_)),
       succession_(environment, membership_, options, charter,
@@ -56,6 +66,7 @@ void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place)
 void Communicator::give_up_place(CallOrder::Id place) {
   held_since_.reset();
   order_.give_up(place);
+  continue_ending_calls();
   succession_.on_change();
   check_held_calls();
 }
@@ -79,6 +90,11 @@ bool Communicator::withdraw(uint64_t id) {
 void Communicator::abort(std::string_view reason) {
   succession_.stop_awaiting_newcomers();
   membership_.fail(Error(ErrorCode::aborted, fmt::format("{} aborted the group: {}", membership_.name(rank_), reason)));
+}
+
+// A message that a change has doomed must not abort the collectives that the change lets finish.
+void Communicator::fail(const Error& error) {
+  if (!LastCalls::is_doom(error)) membership_.fail(error);
 }
 
 void Communicator::fail_locally(const Error& error) {
@@ -108,14 +124,35 @@ void Communicator::on_grace_period() {
 void Communicator::on_scheduler_change() {
   if (membership_.has_joined() && !stopped_) point_to_point_.on_joined();
   if (membership_.has_joined() && !std::exchange(has_joined_, true)) callbacks_.on_joined();
-  if (!stopped_ && !scheduler_.is_empty() && scheduler_.succeeded() >= elsewhere_.held) {
+  if (!stopped_ && !scheduler_.is_empty() &&
+      scheduler_.succeeded() >= std::min(elsewhere_.held, membership_.call_limit())) {
     membership_.fail(
         {ErrorCode::aborted, fmt::format("{} called collective {}, where another rank shrinks or grows the group",
                                          membership_.name(rank_), scheduler_.succeeded())});
   }
+  continue_ending_calls();
   succession_.on_change();
   check_held_calls();
   continue_closing();
+}
+
+void Communicator::end_calls(Completion completion) {
+  if (!last_call_) last_call_.emplace();
+  awaiting_idle_.push_back(std::move(completion));
+  continue_ending_calls();
+}
+
+bool Communicator::has_ended_calls(int rank) { return point_to_point_.has_ended_calls(rank); }
+
+// The callbacks that have a place in the order may still make calls.
+void Communicator::continue_ending_calls() {
+  if (!last_call_ || !order_.is_empty()) return;
+  if (!stopped_) point_to_point_.end_calls(*last_call_);
+  succession_.on_change();
+  if (awaiting_idle_.empty()) return;  // A change of this group tells the limit by itself.
+  if (!stopped_) membership_.limit_calls(scheduler_.submitted());
+  if (!stopped_ && !(scheduler_.is_empty() && point_to_point_.is_empty())) return;
+  for (const Completion& completion : std::exchange(awaiting_idle_, {})) completion.finish(std::nullopt, -1);
 }
 
 std::optional<Progress> Communicator::progress() const {
@@ -123,11 +160,12 @@ std::optional<Progress> Communicator::progress() const {
     const uint64_t held = std::min(held_at_stop_, mismatched_collective(*stopped_).value_or(UINT64_MAX));
     return Progress{held, std::min(held, scheduler_.passed())};
   }
-  if (!scheduler_.is_empty() || !order_.is_empty()) return std::nullopt;
+  if (!scheduler_.is_empty() || !order_.is_empty() || !point_to_point_.is_drained()) return std::nullopt;
   return Progress{scheduler_.succeeded(), scheduler_.succeeded()};
 }
 
 void Communicator::on_progress_elsewhere(const Progress& progress) {
+  point_to_point_.on_change_elsewhere();
   if (std::exchange(elsewhere_, progress) == progress) return;
   scheduler_.on_finished_elsewhere(progress.passed);
   scheduler_.resume();
@@ -138,6 +176,8 @@ void Communicator::change(const ChangeOptions& options, std::function<void(const
   on_outcome_ = std::move(on_outcome);
   meter_.begin_call();
   succession_.request(options);
+  last_call_ = options.excluded;
+  continue_ending_calls();
 }
 
 void Communicator::skip(std::function<void(const Succession::Outcome&)> on_outcome,
@@ -199,6 +239,7 @@ void Communicator::stop(const Error& error) {
   point_to_point_.stop(error);
   scheduler_.stop(error);
   order_.stop();
+  continue_ending_calls();
   succession_.on_change();
 }
 

@@ -40,11 +40,15 @@ class Communicator {
   bool withdraw(uint64_t id);
   void set_timeout(Duration timeout) { membership_.set_timeout(timeout); }
   void abort(std::string_view reason);
-  void fail(const Error& error) { membership_.fail(error); }
+  /// The application has seen a send or receive fail.
+  void fail(const Error& error);
   /// Fails the group on every rank, for a cause that lies in this process.
   void fail_locally(const Error& error);
   /// The join may be waiting for a connection.
   void on_witness_change() { scheduler_.resume(); }
+  /// These two are Group's.
+  void end_calls(Completion completion);
+  bool has_ended_calls(int rank);
   /// Once the collectives so far have ended, agrees on the next generation, which ends this one. Call it once at most.
   void change(const ChangeOptions& options, std::function<void(const Succession::Outcome&)> on_outcome);
   /// The same after a failed join, unless another rank has joined. Then `on_joined_elsewhere` is called instead, and
@@ -70,6 +74,7 @@ class Communicator {
   void on_scheduler_change();
   std::optional<Progress> progress() const;
   void on_progress_elsewhere(const Progress& progress);
+  void continue_ending_calls();
   void on_outcome(const Succession::Outcome& outcome);
   void check_held_calls();
   void stop(const Error& error);
@@ -95,6 +100,9 @@ class Communicator {
   std::vector<uint64_t> ids_in_doubt_;  // Those of the last of these collectives, which had not succeeded.
   Progress elsewhere_;                  // That of the ranks that have asked for a change.
   bool has_joined_ = false;
+  /// It is set once the program has made its last call, and lists the ranks whose messages a change may cut off.
+  std::optional<std::vector<int>> last_call_;
+  std::vector<Completion> awaiting_idle_;
   std::optional<Succession::Outcome> outcome_;  // It is kept for change(), if it comes before that.
   std::function<void(const Succession::Outcome&)> on_outcome_;
   std::function<void(const Succession::Outcome&)> on_skipped_;

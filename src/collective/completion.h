@@ -11,6 +11,7 @@ namespace taketurns::collective {
 struct Attention {
   Duration waited{};  // Only this time counts against a send's or receive's timeout.
   Duration waited_at_all{};
+  bool blocks_process = false;  // See Operation::set_blocks_process().
 };
 
 /// An operation's timeout, and the way to report its outcome.

@@ -18,8 +18,6 @@ constexpr size_t kMinRendezvousBytes = 240'000;
 constexpr size_t kMaxUnreceivedEagerBytes = 4 << 20;
 /// A rendezvous is cut into pieces that are well within a stream's limit on one message.
 constexpr size_t kMaxPieceBytes = 64 << 20;
-/// How often an operation that is near its timeout, and that nobody waits for, is looked at.
-constexpr Duration kWaiterCheck = std::chrono::milliseconds(50);
 /// See Channels::remind(). It is long, since a spare receive may stay posted for ever.
 constexpr Duration kReminderInterval = std::chrono::milliseconds(800);
 
@@ -30,17 +28,6 @@ void for_each_piece(Buffer buffer, Action action) {
 }
 
 }  // namespace
-
-/// A failure empties the lists of operations, so it is raised only after the stack has unwound.
-template <class Action>
-void PointToPoint::guarded(Action action) {
-  try {
-    action();
-  } catch (const Error& error) {
-    membership_.fail(error);
-  }
-  on_change_();
-}
 
 PointToPoint::PointToPoint(Membership& membership, Duration timeout_after_death, std::function<void()> on_change)
     : timeout_after_death_(timeout_after_death),
@@ -58,9 +45,19 @@ PointToPoint::PointToPoint(Membership& membership, Duration timeout_after_death,
                                         .window = Bytes(0),
                                         .on_change = [this](int peer) { guarded([&] { advance_rendezvous(peer); }); }}),
       timer_(transport_, [this] { guarded([&] { check_deadlines(); }); }),
-      reminder_timer_(transport_, [this] { remind_peers(); }) {}
+      reminder_timer_(transport_, [this] { remind_peers(); }),
+      last_calls_(membership, {.open_streams = [this](int peer) { control_.open(peer); },
+                               .announce = [this](int peer) { signal(peer, Kind::last_call); }}),
+      deadlock_search_(membership, {.own_count = [this] { return activity_if_blocked_by_any_source(); },
+                                    .ask =
+                                        [this](int peer) {
+                                          last_calls_.ask(peer);
+                                          signal(peer, Kind::question);
+                                        },
+                                    .on_deadlock = [this] { on_deadlock(); }}) {}
 
 PointToPoint::Pending PointToPoint::pending(int peer, int tag, ElementType type, Completion completion) {
+  ++activity_;
   timer_.fire_by(transport_.awake() + completion.timeout - Membership::inquiry_lead(completion.timeout));
   timer_.fire_by(transport_.awake() + WaitReporter().time_left({}));
   reminder_timer_.fire_by(transport_.awake() + kReminderInterval);
@@ -75,6 +72,7 @@ PointToPoint::Protocol PointToPoint::protocol_for(size_t size) const {
 
 void PointToPoint::send(Input data, int destination, int tag, ElementType type, Completion completion) {
   if (const std::optional<Error> error = absence(destination, "send to")) return completion.finish(error, -1);
+  if (last_calls_.has_ended()) return completion.finish(last_calls_.doom(rank_, "send"), -1);
   const Protocol protocol = protocol_for(data.size());
   if (protocol == Protocol::eager) eager_bytes_ += data.size();
   const auto send = sends_
@@ -84,15 +82,22 @@ void PointToPoint::send(Input data, int destination, int tag, ElementType type, 
   if (has_joined_) guarded([&] { announce(send->first.second, send->second); });
 }
 
-void PointToPoint::announce(uint64_t number, const Send& send) {
+void PointToPoint::signal(int peer, Kind kind, uint64_t number) {
+  control_.send(peer, encode_message(Header{.kind = kind, .number = number}));
+}
+
+void PointToPoint::announce(uint64_t number, Send& send) {
   const Header request{Kind::request_to_send, send.tag, number, send.data.size(), send.protocol, send.type};
   open(send.peer);
   control_.send(send.peer, encode_message(request, send.protocol == Protocol::inlined ? send.data : Input()));
   if (send.protocol == Protocol::eager) eager_.send(send.peer, Payload::copy_of(send.data));
+  send.requests_sent = control_.messages_sent(send.peer);
+  ask_if_ended(send.peer);
 }
 
 void PointToPoint::receive(Output data, int source, int tag, ElementType type, Completion completion) {
   if (const std::optional<Error> error = absence(source, "receive from")) return completion.finish(error, -1);
+  if (last_calls_.has_ended()) return completion.finish(last_calls_.doom(rank_, "receive"), -1);
   const Ticket ticket = next_ticket_++;
   tickets_by_id_.emplace(completion.id, ticket);
   const auto receive =
@@ -103,8 +108,11 @@ void PointToPoint::receive(Output data, int source, int tag, ElementType type, C
   guarded([&] {
     if (request != TagIndex::kNone) match(receive, take_unmatched(request));
     listen_to(source);
+    if (is_change_near_) end_receives_from(source);
+    ask_if_ended(source);
   });
-  if (source == Group::kAnySource && first_death_) timer_.fire_by(transport_.awake());
+  if (source == Group::kAnySource && !membership_.is_whole())
+    timer_.fire_by(first_death_ ? transport_.awake() : std::max(transport_.awake(), next_search_));
 }
 
 void PointToPoint::open(int peer) {
@@ -123,9 +131,15 @@ void PointToPoint::listen_to(int source) {
 void PointToPoint::on_joined() {
   if (std::exchange(has_joined_, true)) return;
   guarded([&] {
-    for (const auto& [key, send] : sends_) announce(key.second, send);
+    for (auto& [key, send] : sends_) announce(key.second, send);
     for (const auto& [ticket, receive] : receives_) listen_to(receive.peer);
+    for (const int peer : std::exchange(early_askers_, {})) last_calls_.on_asked(peer);
+    ask_awaited_peers();
   });
+}
+
+void PointToPoint::on_awaited(int peer) {
+  has_joined_ ? guarded([&] { last_calls_.on_asked(peer); }) : early_askers_.push_back(peer);
 }
 
 bool PointToPoint::withdraw(uint64_t id) {
@@ -138,6 +152,7 @@ bool PointToPoint::withdraw(uint64_t id) {
 }
 
 Completion PointToPoint::take_receive(Receives::iterator receive) {
+  ++activity_;
   const auto node = receives_.extract(receive);
   posted_.remove(node.mapped().peer, node.mapped().tag, node.key());
   tickets_by_id_.erase({node.mapped().completion.id, node.key()});
@@ -156,10 +171,12 @@ void PointToPoint::read_control(int peer) {
     const auto header = take_header<Header>(message->payload.bytes);
     is_awaited |= header.kind == Kind::receipt;
     peers_[peer].has_spoken = true;
-    if (header.kind == Kind::request_to_send) {
+    if (header.kind == Kind::request_to_send || header.kind == Kind::last_call) {
       peers_[peer].arriving.push_back({peer, header, std::move(message->payload)});
-    } else if (header.kind != Kind::clear_to_send) {
+    } else if (header.kind == Kind::receipt) {
       on_receipt(peer, header.number);
+    } else if (header.kind != Kind::clear_to_send) {
+      on_signal(peer, header);
     } else if (const auto send = sends_.find({peer, header.number}); send != sends_.end()) {
       on_clear_to_send(header.number, send->second);
     }
@@ -178,7 +195,7 @@ void PointToPoint::read_eager(int peer) {
       eager_.commit(peer);
       request.data = message->payload;
     }
-    on_request(std::move(request));
+    request.header.kind == Kind::last_call ? on_signal(peer, request.header) : on_request(std::move(request));
   }
 }
 
@@ -217,6 +234,7 @@ void PointToPoint::on_request(Request request) {
     posted_.remove(receive->second.peer, tag, earliest);
     return match(receive, request);
   }
+  if (last_calls_.has_ended()) return refuse(request);
   for (const int source : {request.peer, Group::kAnySource}) announced_.add(source, tag, next_ticket_);
   unmatched_.emplace(next_ticket_++, std::move(request));
 }
@@ -242,14 +260,13 @@ void PointToPoint::match(Receives::iterator entry, const Request& request) {
   receive.missing = receive.data.size();
   for_each_piece(receive.data, [&](Output piece) { rendezvous_.post(request.peer, piece); });
   peers_[request.peer].rendezvous_receives.push_back(entry);
-  control_.send(request.peer, encode_message(Header{.kind = Kind::clear_to_send, .number = request.header.number}));
+  signal(request.peer, Kind::clear_to_send, request.header.number);
 }
 
 // Receives from one peer end in the order of their receipts.
 void PointToPoint::send_receipt(Receives::iterator receive) {
   const int peer = receive->second.peer;
-  const uint64_t number = receive->second.number.value();
-  control_.send(peer, encode_message(Header{.kind = Kind::receipt, .number = number}));
+  signal(peer, Kind::receipt, receive->second.number.value());
   peers_[peer].receipts.push_back({control_.messages_sent(peer), take_receive(receive)});
   finish_receives(peer);
 }
@@ -272,31 +289,10 @@ void PointToPoint::finish_send_if_done(Sends::iterator send) {
 }
 
 void PointToPoint::finish_send(Sends::iterator send, const std::optional<Error>& error) {
+  ++activity_;
   if (send->second.protocol == Protocol::eager) eager_bytes_ -= send->second.data.size();
   send->second.completion.finish(error, error ? -1 : rank_);
   sends_.erase(send);
-}
-
-void PointToPoint::on_departure(int rank) {
-  guarded([&] {
-    for (Channels* channels : {&control_, &eager_, &rendezvous_}) channels->close(rank);
-    finish_receives(rank);
-    advance_rendezvous(rank);
-    for (const Receives::iterator receive : peers_[rank].rendezvous_receives)
-      take_receive(receive).finish(absence(rank, "receive from").value(), -1);
-    peers_.erase(rank);
-    for (const Ticket request : announced_.all_of(rank)) take_unmatched(request);
-    for (auto send = sends_.lower_bound({rank, 0}); send != sends_.end() && send->second.peer == rank;)
-      finish_send(send++, absence(rank, "send to").value());
-    for (const int source : {rank, Group::kAnySource}) end_receives_from(source);
-  });
-  if (!first_death_ && membership_.has_deaths()) timer_.fire_by(*(first_death_ = transport_.awake()));
-}
-
-void PointToPoint::end_receives_from(int source) {
-  const std::optional<Error> error = absence(source, "receive from");
-  if (!error) return;
-  for (const Ticket ticket : posted_.all_of(source)) take_receive(receives_.find(ticket)).finish(error, -1);
 }
 
 void PointToPoint::release_received_sends() {
@@ -310,21 +306,6 @@ void PointToPoint::release_received_sends() {
   }
 }
 
-std::optional<Error> PointToPoint::absence(int peer, std::string_view verb) const {
-  if (peer == Group::kAnySource) {
-    if (!membership_.is_alone()) return std::nullopt;
-    const std::string effect =
-        fmt::format("{} waits for a message, but no other rank is left in the group", membership_.name(rank_));
-    return membership_.explain(membership_.is_whole() ? Error(ErrorCode::aborted, effect)
-                                                      : membership_.all_absences(effect));
-  }
-  if (membership_.has_died(peer)) return membership_.explain(membership_.death_of(peer));
-  if (!membership_.has_left(peer)) return std::nullopt;
-  return membership_.explain(Error(
-      ErrorCode::aborted,
-      fmt::format("{} has left the group, so {} cannot {} it", membership_.name(peer), membership_.name(rank_), verb)));
-}
-
 void PointToPoint::remind_peers() {
   for (auto& [rank, peer] : peers_) {
     const auto send = sends_.lower_bound({rank, 0});
@@ -333,49 +314,6 @@ void PointToPoint::remind_peers() {
     if (is_awaited) reminder_timer_.fire_by(transport_.awake() + kReminderInterval);
     if (!std::exchange(peer.has_spoken, false) && is_awaited) control_.remind(rank);
   }
-}
-
-void PointToPoint::check_deadlines() {
-  for (auto& [key, send] : sends_) check_deadline(send, "send to");
-  for (auto& [ticket, receive] : receives_) check_deadline(receive, "receive from");
-}
-
-std::string PointToPoint::describe(const Pending& operation, std::string_view verb) const {
-  return fmt::format("{} {} with tag {}", verb,
-                     operation.peer == Group::kAnySource ? "any rank" : membership_.name(operation.peer),
-                     operation.tag);
-}
-
-void PointToPoint::check_deadline(Pending& operation, std::string_view verb) {
-  const auto [waited, waited_at_all] = operation.completion.attention();
-  operation.reporter.check(waited_at_all, membership_, 0, [&] { return "to " + describe(operation, verb); });
-  timer_.fire_by(transport_.awake() + std::max(operation.reporter.time_left(waited_at_all), kWaiterCheck));
-  const Duration frozen = transport_.now() - transport_.awake();
-  const Duration more = waited - std::exchange(operation.waited_in_all, waited);
-  const Duration frozen_since = frozen - std::exchange(operation.process_frozen, frozen);
-  operation.waited += more - std::clamp(more, Duration(0), frozen_since);
-  if (operation.peer == Group::kAnySource) check_wait_after_death(operation, more > Duration(0));
-  const Duration left = operation.completion.timeout - operation.waited;
-  const Duration until_inquiry = left - Membership::inquiry_lead(operation.completion.timeout);
-  if (more == Duration(0)) return timer_.fire_by(transport_.awake() + std::max(until_inquiry, kWaiterCheck));
-  if (until_inquiry > Duration(0)) return timer_.fire_by(transport_.awake() + until_inquiry);
-  if (left > Duration(0)) {
-    membership_.inquire(0);
-    return timer_.fire_by(transport_.awake() + left);
-  }
-  const std::string findings = membership_.findings(0, true);
-  throw Error(ErrorCode::deadline,
-              fmt::format("{} waited {} to {}{}{}", membership_.name(rank_), to_string(operation.completion.timeout),
-                          describe(operation, verb), findings.empty() ? "" : ": ", findings));
-}
-
-// A rank that has died may have failed, or may have finished, so only the program can say how long to wait for another.
-void PointToPoint::check_wait_after_death(const Pending& receive, bool is_waited_for) {
-  if (!first_death_ || !membership_.has_deaths() || timeout_after_death_ >= receive.completion.timeout) return;
-  const Time now = transport_.awake();
-  const Duration left = timeout_after_death_ - std::min(receive.waited, now - *first_death_);
-  if (left <= Duration(0) && is_waited_for) throw membership_.all_absences();
-  timer_.fire_by(now + std::max(left, kWaiterCheck));
 }
 
 void PointToPoint::close() { control_.close_all(); }

@@ -5,6 +5,8 @@
 #include <map>
 
 #include "collective/completion.h"
+#include "collective/deadlock_search.h"
+#include "collective/last_calls.h"
 #include "collective/tag_index.h"
 #include "collective/wait_reporter.h"
 #include "membership/membership.h"
@@ -28,6 +30,17 @@ class PointToPoint {
   void on_joined();
   /// The rank has left or died.
   void on_departure(int rank);
+  /// This rank starts no more operations, so those of its peers end unless they match one that it has posted.
+  void end_calls(const std::vector<int>& excluded);
+  /// Some rank has done that, or is about to.
+  void on_change_elsewhere();
+  /// The peer has called LastCalls::ask().
+  void on_awaited(int peer);
+  /// It finds that out once it has been asked.
+  bool has_ended_calls(int rank);
+  /// After end_calls(): whether a change would cut off no message that has been matched.
+  bool is_drained() const;
+  bool is_empty() const;
   /// For a group that is about to fail: sends whose receipts have come wait for no further acknowledgement.
   void release_received_sends();
   /// Ends every operation with the error.
@@ -42,6 +55,13 @@ class PointToPoint {
     request_to_send,
     clear_to_send,
     receipt,  // The receive ends once this is acknowledged.
+    // See LastCalls.
+    last_call,
+    confirmation,
+    refusal,  // The send came after the last call, and matches no receive.
+    // See DeadlockSearch.
+    question,
+    answer,  // The number is the count, or zero if the rank is not blocked.
   };
 
   enum class Protocol : int64_t {
@@ -75,6 +95,7 @@ class PointToPoint {
     Input data;
     Protocol protocol;
     bool has_receipt = false;
+    uint64_t requests_sent = 0;  // The control stream's count after its request.
     uint64_t messages_sent = 0;  // The rendezvous stream's count after its data, which is in use until acknowledged.
   };
 
@@ -102,6 +123,10 @@ class PointToPoint {
 
   /// Each queue is in the order of its stream.
   struct Peer {
+    bool is_idle() const {
+      return arriving.empty() && rendezvous_receives.empty() && rendezvous_sends.empty() && receipts.empty();
+    }
+
     std::deque<Request> arriving;  // The first still lacks its eager data, and no later one may pass it.
     std::deque<Receives::iterator> rendezvous_receives;
     std::deque<uint64_t> rendezvous_sends;
@@ -113,7 +138,8 @@ class PointToPoint {
   void guarded(Action action);
   Pending pending(int peer, int tag, ElementType type, Completion completion);
   Protocol protocol_for(size_t size) const;
-  void announce(uint64_t number, const Send& send);
+  void signal(int peer, Kind kind, uint64_t number = 0);
+  void announce(uint64_t number, Send& send);
   void open(int peer);
   void listen_to(int source);
   void read_control(int peer);
@@ -136,7 +162,19 @@ class PointToPoint {
   void check_deadline(Pending& operation, std::string_view verb);
   /// Why no message can ever be exchanged with this rank, or with any, if that is so.
   std::optional<Error> absence(int peer, std::string_view verb) const;
+  /// The same for a receive that has matched nothing so far.
+  std::optional<Error> obstacle_to_receive(int source);
   void end_receives_from(int source);
+  void end_receives_from(int source, const Error& error);
+  void ask_awaited_peers();
+  void ask_if_ended(int peer);
+  void refuse(const Request& request);
+  void on_signal(int peer, const Header& header);
+  bool are_peers_idle() const;
+  /// These give a value only if nothing but another rank's call can make this one go on.
+  std::optional<uint64_t> activity_if_blocked();
+  std::optional<uint64_t> activity_if_blocked_by_any_source();
+  void on_deadlock();
   void check_wait_after_death(const Pending& receive, bool is_waited_for);
 
   Duration timeout_after_death_;
@@ -150,6 +188,14 @@ class PointToPoint {
   Channels rendezvous_;
   DeadlineTimer timer_;
   DeadlineTimer reminder_timer_;
+  LastCalls last_calls_;
+  DeadlockSearch deadlock_search_;
+  std::vector<int> early_askers_;  // They asked before the join had succeeded here.
+  std::set<int> excluded_;
+  Time confirmations_due_ = Time::min();
+  Time next_search_ = Time::min();
+  uint64_t activity_ = 1;  // It grows whenever an operation begins or ends.
+  bool is_change_near_ = false;
   bool has_joined_ = false;
   bool listens_to_all_ = false;
   std::optional<Time> first_death_;
@@ -164,5 +210,16 @@ class PointToPoint {
   TagIndex announced_;      // It lists each of those under its sender, and under kAnySource.
   size_t eager_bytes_ = 0;  // Sent and not yet received.
 };
+
+/// A failure empties the lists of operations, so it is raised only after the stack has unwound.
+template <class Action>
+void PointToPoint::guarded(Action action) {
+  try {
+    action();
+  } catch (const Error& error) {
+    membership_.fail(error);
+  }
+  on_change_();
+}
 
 }  // namespace taketurns::collective

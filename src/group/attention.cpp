@@ -59,7 +59,8 @@ Attention AttentionMeter::read() const {
   const std::lock_guard lock(mutex_);
   const Time now = real_now();
   return {.waited = waited_ + counted_polls_.span + (counted_waiters_ > 0 ? now - counted_since_ : Duration(0)),
-          .waited_at_all = waited_at_all_ + polls_.span + (waiters_ > 0 ? now - waiting_since_ : Duration(0))};
+          .waited_at_all = waited_at_all_ + polls_.span + (waiters_ > 0 ? now - waiting_since_ : Duration(0)),
+          .blocks_process = blocks_process_};
 }
 
 }  // namespace taketurns::collective

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 
@@ -28,6 +29,7 @@ class AttentionMeter {
   /// job that looks for a rare message between its steps is not waiting for it.
   void poll(uint64_t operations_ended, Operation::Counted counted = Operation::Counted::yes);
   void extend(Duration more);
+  void set_blocks_process(bool blocks) { blocks_process_ = blocks; }
   Attention read() const;
 
  private:
@@ -42,6 +44,7 @@ class AttentionMeter {
   void begin(Operation::Counted counted);
   void end(Operation::Counted counted);
 
+  std::atomic<bool> blocks_process_ = false;
   mutable std::mutex mutex_;
   bool has_callback_ = false;
   int waiters_ = 0;  // A callback is one.

@@ -147,6 +147,15 @@ class Group::Implementation {
     return static_cast<int>(count);
   }
 
+  bool has_ended_calls(int peer) const {
+    collective::check_rank(peer, size, "rank");
+    bool has_ended = false;
+    state_.call([&](Transport&) {
+      has_ended = group_->communicator != nullptr && group_->communicator->has_ended_calls(peer);
+    });
+    return has_ended;
+  }
+
   /// Callbacks may go on using the group until this returns. One that calls it cannot wait for those behind it.
   void close() noexcept {
     state_.close(group_);
@@ -341,6 +350,9 @@ std::optional<Error> Group::death_of(int rank) const { return implementation_->d
 bool Group::has_left(int rank) const { return implementation_->has_left(rank); }
 int Group::newcomers_waiting() const { return implementation_->newcomers_waiting(); }
 NextGroup Group::begin_change(const ChangeOptions& options) { return implementation_->begin_change(options); }
+
+bool Group::has_ended_calls(int rank) const { return implementation_->has_ended_calls(rank); }
+Operation Group::end_calls() { return implementation_->start(Kind::send, std::mem_fn(&Communicator::end_calls)); }
 
 Group Group::shrink(std::vector<int> excluded) {
   require_may_block();

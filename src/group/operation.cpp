@@ -112,6 +112,8 @@ void Operation::State::spread_failure() const {
 
 void Operation::extend_timeout(Duration more) const { state_->attention_.extend(more); }
 
+void Operation::set_blocks_process(bool blocks) const { state_->attention_.set_blocks_process(blocks); }
+
 bool Operation::done() const { return state_->poll(Counted::yes); }
 
 bool Operation::State::poll(Counted counted) {

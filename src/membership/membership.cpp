@@ -164,6 +164,11 @@ void Membership::fail_alone(const Error& error) {
   callbacks_.on_failure(*failure_);
 }
 
+void Membership::limit_calls(uint64_t collectives) {
+  if (collectives < call_limit_)
+    neighbours_.flood({.kind = Kind::last_call, .number = call_limit_ = collectives}, true);
+}
+
 void Membership::leave(uint64_t collectives) {
   mark_left(roster_.rank);
   if (!failure_) {
@@ -286,6 +291,7 @@ void Membership::on_notice(const Seat& seat, int sender, const Notice& notice) {
   if (std::max(sender, notice.rank) >= roster_.size())
     return fail(Error(ErrorCode::incompatible, "the ranks disagree on the size of the group"));
   if (sender == roster_.rank) return;
+  if (notice.kind == Kind::awaited) return callbacks_.on_awaited(sender);
   neighbours_.on_heard(sender, seat);
   if (has_left(roster_.rank)) timer_.fire_by(roster_.transport.awake());
   switch (notice.kind) {
@@ -297,6 +303,9 @@ void Membership::on_notice(const Seat& seat, int sender, const Notice& notice) {
       return on_farewell(sender, parse_farewell(notice.text).value_or(uint64_t{0}));
     case Kind::heir:
       return neighbours_.on_heir();
+    case Kind::last_call:
+      limit_calls(notice.number);
+      return callbacks_.on_call_limit();
     case Kind::failure:
       callbacks_.on_passed(notice.number);
       return fail(as_told_by(sender, error_in(notice)));

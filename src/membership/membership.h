@@ -30,6 +30,9 @@ class Membership : public Attendance {
     std::function<void()> on_grace_period;
     std::function<uint64_t()> collectives_called;
     std::function<void()> on_change;
+    /// These two report another rank's tell_awaited() and limit_calls().
+    std::function<void(int rank)> on_awaited;
+    std::function<void()> on_call_limit;
   };
 
   /// `charter` is null for a first generation.
@@ -53,6 +56,10 @@ class Membership : public Attendance {
   void on_joined();
   /// This rank exchanges messages with the other, so it should see that one's death itself.
   void watch(int rank) { subscription_.witness(rank, true); }
+  void tell_awaited(int rank) { neighbours_.tell_once(rank, {Notice::Kind::awaited}); }
+  /// Tells every rank that one of them will call no more than so many collectives.
+  void limit_calls(uint64_t collectives);
+  uint64_t call_limit() const { return call_limit_; }
   Duration timeout() const { return timeout_; }
   void set_timeout(Duration timeout);
   /// Fails the group on every rank, unless it has failed already.
@@ -129,6 +136,7 @@ class Membership : public Attendance {
   Time refusing_until_ = Time::min();  // By then, such a process has been told.
   std::optional<std::pair<Time, Error>> pending_failure_;
   std::optional<Error> failure_;
+  uint64_t call_limit_ = UINT64_MAX;
   Complaints complaints_;
   std::vector<int> said_goodbye_;
 };

@@ -93,7 +93,9 @@ struct Notice {
     claimed,   // Another process claims the recipient's rank.
     farewell,  // It answers those two for a group that has closed. The text is as from to_reason().
     heir,      // The sender has read the recipient's departure as a member, and so passes on all that came before.
+    awaited,   // The sender needs the recipient's streams for sends and receives.
     // These are flooded.
+    last_call,  // Some rank will call no more than `number` collectives.
     failure,    // The group has failed with `code` and the text. Every rank holds the results of `number` collectives.
     timed_out,  // A silence has lasted too long, so it soon will.
     departure,  // `rank` has left after `number` collectives.

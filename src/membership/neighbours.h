@@ -35,6 +35,8 @@ class Neighbours {
   /// Sends a notice to every neighbour. One that lasts is also sent to those that are adopted later.
   void flood(const Notice& notice, bool lasts);
   void tell(int rank, const Notice& notice);
+  /// The same for any rank, which does not become a neighbour by it.
+  void tell_once(int rank, const Notice& notice) { send(roster_.seat_of(rank).value(), notice); }
   /// The rank needs no more notices.
   void dismiss(int rank);
   /// A failure has been flooded. Where neighbours are silent, the ranks beyond them are told.

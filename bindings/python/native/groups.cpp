@@ -3,6 +3,7 @@
 #include "base/despite_exceptions.h"
 #include "bindings.h"
 #include "loan.h"
+#include "taketurns_python/other_threads.h"
 
 namespace py = pybind11;
 using namespace py::literals;
@@ -55,6 +56,23 @@ class CtrlC {
   std::optional<Time> first_;
 };
 
+/// Tells the group if nothing else can happen in this process during a wait.
+class SoleWait {
+ public:
+  explicit SoleWait(const Operation& operation) : operation_(operation) {}
+  SoleWait(const SoleWait&) = delete;
+  SoleWait& operator=(const SoleWait&) = delete;
+  ~SoleWait() { operation_.set_blocks_process(false); }
+
+  void after_slice() {
+    if (++slices_ % (kThreadCheck / kSlice) == 0) operation_.set_blocks_process(other_threads() == OtherThreads::none);
+  }
+
+ private:
+  const Operation& operation_;
+  int64_t slices_ = 0;
+};
+
 /// An operation, with the buffers that it uses.
 class Pending {
  public:
@@ -74,7 +92,11 @@ class Pending {
     const auto ends_within = [&](Duration limit) { return operation_.wait_for(limit); };
     {
       CtrlC ctrl_c;
-      deadline.poll("the operation was under way", ends_within, [&] { ctrl_c.raise_if_due(); });
+      SoleWait sole(operation_);
+      deadline.poll("the operation was under way", ends_within, [&] {
+        ctrl_c.raise_if_due();
+        if (kind_ != Kind::collective && deadline.is_endless()) sole.after_slice();
+      });
     }
     loan_->give_back();
     if (!operation_.error()) run_signal_handlers();  // If one raises, the program has not seen the outcome.

@@ -70,6 +70,8 @@ class Deadline {
  public:
   explicit Deadline(std::optional<double> timeout = {}, const Cancel* cancel = nullptr);
 
+  bool is_endless() const { return timeout_ >= kForever && !stop_.stop_possible(); }
+
   /// Calls `attempt(Wait)` again while it throws Error(deadline) and there is time left.
   template <typename Attempt, typename Between = void (*)()>
   auto retry(const Attempt& attempt, const Between& between = &run_signal_handlers) const {

@@ -12,7 +12,7 @@ from typing import Any, NoReturn
 import torch
 from torch.distributed import distributed_c10d as c10d
 
-from . import NAME, caches, extension, held_signals, network, objects
+from . import NAME, caches, extension, gloo_groups, held_signals, network, objects
 from . import join as joining
 from .lookup import native_group
 from .options import Options
@@ -107,7 +107,8 @@ def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timed
     group = c10d._get_default_group() if group is None else group
     is_default = group is c10d.GroupMember.WORLD
     seconds = None if patience is None else patience.total_seconds()
-    carrier = extension.load().change(_ours(group), list(excluded), newcomers, seconds, is_default)
+    ours, gloo = _ours(group), gloo_groups.Connections(list(c10d._world.pg_map) if is_default else [group])
+    carrier = extension.load().change(ours, list(excluded), newcomers, seconds, is_default, gloo.release)
     last_call = _settle_last_call(group)
     backend, store = joining.backend_in(carrier), c10d._get_process_group_store(group)
     while hasattr(store, "underlying_store"):

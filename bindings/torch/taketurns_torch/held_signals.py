@@ -28,6 +28,7 @@ _STEP = 0.1  # Seconds between two looks at the progress.
 _MAX_STALL = 5.0  # After that the handler runs, since the other ranks may be waiting for this one to go on.
 _MIN_PROGRESS = 1 << 16  # Bytes. Fewer may be another thread's small messages.
 _ROOM_FOR_SIGACTION = 512
+_LOADERS_HANDLERS = "torch.utils.data._utils.signal_handling"  # They read no tensor.
 
 
 @dataclasses.dataclass
@@ -95,6 +96,7 @@ def _run_handlers() -> None:
     with contextlib.ExitStack() as handlers:  # Each runs even if another raises.
         if "torch.distributed.c10d_logger" in modules:  # The call that they interrupt stays the program's last.
             handlers.callback(extension.load().keep_last_calls())
+        handlers.callback(extension.load().begin_handlers())
         due, _held.handlers = _held.handlers, {}
         for handler in reversed(due.values()):
             handlers.callback(handler)
@@ -119,6 +121,8 @@ def _await_collectives() -> None:
 
 def _wrapped(handler: Any) -> Any:
     is_the_programs = callable(handler) and handler is not signal.default_int_handler
+    if is_the_programs and getattr(_unwrapped(handler), "__module__", None) != _LOADERS_HANDLERS:
+        extension.load().note_handler()
     return _Wrapper(handler) if is_the_programs and not isinstance(handler, _Wrapper) else handler
 
 

@@ -15,7 +15,7 @@ import torch
 from torch._C._distributed_c10d import _resolve_process_group
 from torch.distributed import DistBackendError
 
-from . import callbacks, exiting, extension, held_signals, interrupts, network, objects, shims
+from . import callbacks, exiting, extension, failed_calls, held_signals, interrupts, network, objects, shims
 from .keys import Keys
 from .lookup import native_group
 from .options import Options
@@ -93,6 +93,7 @@ def _load() -> Any:
     held_signals.install()
     callbacks.install()
     objects.install()
+    failed_calls.install()
     shims.install()
     return native
 
@@ -152,10 +153,10 @@ def join(request: Any, options: Options) -> Any:
     world = native_group() if is_subgroup else None
 
     def check_alive() -> None:
-        if world is not None and (loss := world.loss_among(job_ranks)):
+        if world is not None and (loss := world.loss_among(job_ranks) or world.change_among(job_ranks)):
             raise DistBackendError(f"taketurns: {loss}")
 
-    rendezvous = Rendezvous(request.store, rank, job_ranks, timeout, check_alive)
+    rendezvous = Rendezvous(request.store, rank, job_ranks, timeout, check_alive, may_retry=not is_subgroup)
     description = _describe(job_ranks)
     cards = rendezvous.exchange({"addresses": offer, "machine": machine, "key": key_offer, "ranks": description})
     _check_same_ranks(description, cards)
@@ -200,7 +201,12 @@ def join(request: Any, options: Options) -> Any:
     backend = backend_in(carrier)
     group = native.group_named(request.group_id)
     # A new group cannot tell a dead rank from a firewall until it has joined, but the default group can.
-    watched(backend.barrier().wait, check_alive, lambda error: group.abort(str(error) or "it was interrupted"))
+    joined = backend.barrier()
+    watched(
+        joined.wait,
+        lambda: check_alive() if group.is_busy() else None,
+        lambda error: group.abort(str(error) or "it was interrupted"),
+    )
     if guard is not None:
         guard.start(rendezvous.name, group)
     is_first_on_machine = all(card["machine"] != machine for card in cards[:rank])

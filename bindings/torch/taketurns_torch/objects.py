@@ -18,7 +18,7 @@ import torch
 from torch.distributed import distributed_c10d as c10d
 from torch.utils._pytree import tree_leaves
 
-from . import held_signals
+from . import failed_calls, held_signals
 from .lookup import native_group
 
 _CALLS = ("all_gather_object", "broadcast_object_list", "gather_object", "scatter_object_list")
@@ -88,8 +88,6 @@ def _recording(function: FunctionType) -> Callable[..., Any]:
             except BaseException:
                 if call.parts:
                     _raised[group] = call
-                else:
-                    ours.note_call_that_never_began()
                 raise
 
     return run
@@ -97,10 +95,5 @@ def _recording(function: FunctionType) -> Callable[..., Any]:
 
 @functools.cache
 def install() -> None:
-    """A program may have imported these functions already, so each is replaced inside PyTorch's decorator."""
-    for decorated in (getattr(c10d, name) for name in _CALLS):
-        function = inspect.unwrap(decorated)
-        innermost = inspect.unwrap(decorated, stop=lambda each: not hasattr(vars(each)["__wrapped__"], "__wrapped__"))
-        for cell in innermost.__closure__ or ():
-            if cell.cell_contents is function:
-                cell.cell_contents = _recording(function)
+    for name in _CALLS:
+        failed_calls.wrap_in_place(name, lambda function: _recording(inspect.unwrap(function)))

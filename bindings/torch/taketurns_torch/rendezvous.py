@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import logging
 import secrets
@@ -10,7 +11,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from torch.distributed import DistStoreError
+from torch.distributed import DistError, DistStoreError
 
 from .claims import Claims, claimed_twice
 from .notes import Notes
@@ -19,6 +20,7 @@ from .watching import CHECK_EVERY, Result, watched
 _MEETING = "taketurns/meeting"
 # A longer gap between two looks at the store means that the process was frozen, which does not count as waiting.
 _MAX_GAP = 1.0
+_TIME_FOR_NEWS = 0.25  # If a death has made another rank give up, this one should report the death itself.
 _FIRST_REPORT = 30.0  # As for a group's operations.
 
 
@@ -36,8 +38,20 @@ class Rendezvous:
     fresh token. Any other result, of a meeting that had none when they came, means that it has failed.
     """
 
-    def __init__(self, store: Any, rank: int, job_ranks: list[int], timeout: float, check: Callable[[], None]) -> None:
-        """`check` is called during every wait, and may end it by raising."""
+    def __init__(
+        self,
+        store: Any,
+        rank: int,
+        job_ranks: list[int],
+        timeout: float,
+        check: Callable[[], None],
+        may_retry: bool = True,
+    ) -> None:
+        """`check` is called during every wait, and may end it by raising.
+
+        Unless a rank that gives up `may_retry`, that ends the others' waits too.
+        """
+        self._may_retry = may_retry
         self.name = secrets.token_hex(8)
         self.claims = Claims(store, len(job_ranks))
         self._token = self.name
@@ -62,7 +76,7 @@ class Rendezvous:
         self._round += 1
         self._pause = 0.001
         entry = json.dumps([self._token, value])
-        result = self.watch(lambda: self._collect(entry) if self._rank == 0 else self._contribute(entry))
+        result = self.watch(lambda: self._take_part(entry))
         return [value for _, value in result["entries"]]
 
     def watch(self, step: Callable[[], Result]) -> Result:
@@ -86,6 +100,19 @@ class Rendezvous:
 
     def _current_meeting(self) -> str | None:
         return self._notes.find(_MEETING)
+
+    def _take_part(self, entry: str) -> dict[str, Any]:
+        try:
+            return self._collect(entry) if self._rank == 0 else self._contribute(entry)
+        except DistError as error:
+            with contextlib.suppress(RuntimeError):  # The store may be what has failed.
+                if not self._may_retry and not self._notes.has(self._key_of_giving_up()):
+                    cause = str(error).removeprefix("taketurns: ")
+                    self._notes.set(self._key_of_giving_up(), f"rank {self._job_ranks[self._rank]} gave up: {cause}")
+            raise
+
+    def _key_of_giving_up(self) -> str:
+        return f"taketurns/{self.name}/given up"
 
     def _collect(self, entry: str) -> dict[str, Any]:
         keys = [self._key(rank) for rank in range(len(self._job_ranks))]
@@ -148,6 +175,10 @@ class Rendezvous:
         self._check()
         if self._given_up.is_set():
             raise DistStoreError("taketurns: the join was given up")
+        if not self._may_retry and self._waited > _MAX_GAP and (cause := self._notes.find(self._key_of_giving_up())):
+            time.sleep(_TIME_FOR_NEWS)
+            self._check()
+            raise DistStoreError(f"taketurns: {cause}")
         self._unanswered = 0.0
         now = time.monotonic()
         self._waited += min(now - self._last_look, _MAX_GAP)

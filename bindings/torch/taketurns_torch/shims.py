@@ -12,7 +12,7 @@ from typing import Any
 import torch
 from torch.distributed import distributed_c10d as c10d
 
-from . import NAME, extension, held_signals
+from . import NAME, extension, gloo_groups, held_signals
 from .lookup import native_group
 
 
@@ -151,6 +151,7 @@ def install() -> None:
     c10d.ProcessGroup._get_backend_name = _naming_a_cpu_backend(c10d.ProcessGroup._get_backend_name)
     c10d.supports_complex = _refusing_sparse_complex(c10d.supports_complex)
     c10d._coalescing_manager = torch.distributed._coalescing_manager = _batching_only_messages(c10d._coalescing_manager)
+    gloo_groups.install()
     if sys.modules.keys() & {"lightning", "pytorch_lightning"}:
         torch.distributed.get_backend = _validating_as_with_gloo(torch.distributed.get_backend)
     if hasattr(c10d, "shrink_group"):

@@ -89,3 +89,16 @@ def test_a_signal_ends_the_wait_for_a_group_to_grow(job):
     with pytest.raises(KeyboardInterrupt):
         taketurns.Group.join(endpoint, addresses)
     signal.signal(signal.SIGALRM, previous)
+
+
+def test_a_change_ends_the_wait_for_a_message_from_a_rank_that_has_asked(job):
+    _, _, victim, groups = job
+    victim.stdin.close()
+
+    def shrink(group):
+        if group.rank == 2:
+            with pytest.raises(ConnectionError, match="rank 1 is waiting to shrink or grow"):
+                group.receive(bytearray(1), 1, wait=False).wait(timeout=60)
+        return group.shrink()
+
+    assert on_all(on_all(groups, shrink), lambda group: group.rank) == [1, 2]

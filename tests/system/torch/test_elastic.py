@@ -166,6 +166,63 @@ def test_reconfiguring_replaces_a_dead_rank():
     ranks.run(reconfigure, 3, ends_badly=(1,))
 
 
+def start_reconfigurable(size):
+    dist.init_process_group("taketurns", enable_reconfigure=True)
+    rank, store = dist.get_rank(), dist.distributed_c10d._get_default_store()
+    store.set(f"handle {rank}", dist._get_reconfigure_handle())
+    handles = [store.get(f"handle {each}").decode() for each in range(size)]
+
+    def goes_on(uuid, members):
+        try:
+            dist._reconfigure(uuid, [handles[each] for each in members], timeout=timedelta(seconds=60)).wait()
+        except dist.DistBackendError as error:
+            assert "quorum" in str(error)
+            return False
+        assert first_ranks() == members
+        return True
+
+    return rank, store, goes_on
+
+
+def reconfigure_on_both_sides():
+    """Rank 2 is frozen while two others go on. It then tries that with two spares, and at last comes back."""
+    rank, store, goes_on = start_reconfigurable(5)
+    store.set(f"process {rank}", str(os.getpid()))
+    assert rank > 2 or goes_on(1, [0, 1, 2])
+    if rank == 2:
+        ranks.tell("configured")
+    ranks.hear("configured")
+    if rank == 0:
+        os.kill(int(store.get("process 2")), signal.SIGSTOP)
+    assert rank > 1 or goes_on(2, [0, 1])
+    if rank == 0:
+        os.kill(int(store.get("process 2")), signal.SIGCONT)
+        ranks.tell("gone on")
+    ranks.hear("gone on")
+    for uuid in (3, 4):
+        assert rank < 2 or not goes_on(uuid, [2, 3, 4])
+    assert goes_on(5, [4, 3, 2, 1, 0])
+
+
+@needs("_reconfigure")
+def test_only_one_side_can_reconfigure_until_both_meet_again():
+    ranks.run(reconfigure_on_both_sides, 5)
+
+
+def reconfigure_in_halves():
+    rank, _, goes_on = start_reconfigurable(4)
+    assert goes_on(1, [0, 1, 2, 3])
+    successes = torch.tensor(int(goes_on(2, [0, 1] if rank < 2 else [2, 3])))
+    assert goes_on(3, [0, 1, 2, 3])
+    dist.all_reduce(successes)
+    assert successes <= 2
+
+
+@needs("_reconfigure")
+def test_two_coordinators_cannot_reconfigure_both_halves():
+    ranks.run(reconfigure_in_halves, 4)
+
+
 def lose_the_weights():
     dist.init_process_group("taketurns")
     trainer = runpy.run_path(str(EXAMPLE))["Trainer"](has_state=dist.get_rank() == 0)

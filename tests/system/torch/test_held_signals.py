@@ -95,6 +95,40 @@ def test_a_stalled_sum_leaves_its_tensor_alone_during_a_handler():
     ranks.run(wait_for_the_handler, 2, True)
 
 
+def receive_during_a_handler(then):
+    rank, _ = start()
+    weights, seen = torch.zeros(1 << 20), []
+
+    def save(*_):
+        tell("running")
+        hear("sent")
+        time.sleep(0.2)
+        seen.append(weights.max())
+        if then == "waits within":
+            work.wait()
+            assert weights.min() == 1
+
+    signal.signal(signal.SIGUSR1, save)
+    if rank == 1:
+        hear("running")
+        dist.send(weights + 1, 0)
+        tell("sent")
+    else:
+        work = dist.irecv(weights, 1)
+        signal.raise_signal(signal.SIGUSR1)
+        assert seen == [0]
+        signal.alarm(60)
+        while then == "watches the tensor" and weights.min() == 0:
+            time.sleep(0.01)
+        assert work.wait() and weights.min() == 1
+    dist.barrier()
+
+
+@pytest.mark.parametrize("then", ["waits", "waits within", "watches the tensor"])
+def test_a_posted_receive_leaves_its_tensor_alone_during_a_handler(then):
+    ranks.run(receive_during_a_handler, 2, then)
+
+
 def signal_a_change():
     start()
     total = torch.ones(1)

@@ -359,5 +359,5 @@ def serve_after_a_worker_has_left(sender):
 
 
 @pytest.mark.parametrize("sender", [None, "timer"])
-def test_a_departure_fails_a_receive_from_any_source_only_at_its_timeout(sender):
+def test_a_departure_fails_a_receive_from_any_source_only_if_nobody_can_send(sender):
     ranks.run(serve_after_a_worker_has_left, 3, sender)

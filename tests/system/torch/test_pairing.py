@@ -199,3 +199,62 @@ def log_through_the_same_helper():
 
 def test_one_ranks_earlier_callback_does_not_count_in_a_subgroup():
     ranks.run(log_through_the_same_helper, 2)
+
+
+def attach_as_cpp_does(future, callback):
+    """The backend sees no more of this than of Future::addCallback()."""
+    from taketurns_torch.callbacks import _add_done_callback
+
+    _add_done_callback(future, callback)
+
+
+def race_with_an_unseen_callback(order_by_rank):
+    rank, tensors, works = start(), {"callback": torch.ones(1), "plain": torch.tensor([100.0])}, {}
+    has_begun = {name: threading.Event() for name in tensors}
+    first = order_by_rank[rank]
+
+    def add(name):
+        if name != first and first != "at once":
+            has_begun[first].wait()
+        works[name] = dist.all_reduce(tensors[name], async_op=True)
+        has_begun[name].set()
+
+    message = dist.irecv(torch.ones(1), 1 - rank)
+    if first != "at once":
+        attach_as_cpp_does(message.get_future(), lambda _: add("callback"))
+    tell(rank)
+    hear(1 - rank)
+    dist.send(torch.ones(1), 1 - rank)
+    if first == "at once":
+        message.wait()
+        attach_as_cpp_does(message.get_future(), lambda _: add("callback"))
+    add("plain")
+    has_begun["callback"].wait()
+    if order_by_rank.count("plain") != 1:
+        assert all(work.wait() for work in works.values()) and list(tensors.values()) == [2, 200]
+        return
+    with pytest.raises(RuntimeError, match="the ranks differ"):
+        list(works.values())[1].wait()
+
+
+@pytest.mark.parametrize(
+    "orders", [("callback", "plain"), ("at once", "plain"), ("at once", "callback"), ("plain", "plain")], ids=str
+)
+def test_ranks_fail_if_a_callback_from_cpp_came_in_different_orders(orders):
+    ranks.run(race_with_an_unseen_callback, 2, orders)
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_the_first_of_two_calls_that_a_callback_from_cpp_has_swapped_fails():
+    ranks.run(swap_the_first_call, 2)
+
+
+def swap_the_first_call():
+    """Rank 0's callback runs at once. Rank 1's is still to come when it makes its plain call."""
+    rank, total = start(), torch.tensor([100.0])
+    if rank == 0:
+        (future := torch.futures.Future()).set_result(None)
+        attach_as_cpp_does(future, lambda _: dist.all_reduce(torch.ones(1)))
+    else:
+        with pytest.raises(RuntimeError, match="the ranks differ"):
+            dist.all_reduce(total)

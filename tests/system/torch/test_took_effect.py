@@ -168,9 +168,13 @@ def raise_without_a_fault():
         lambda: dist.all_reduce(torch.ones(1).expand(2)),
         lambda: dist.all_reduce(torch.ones(1), dist.ReduceOp.BAND),
         lambda: dist.all_gather_object([None, None], threading.Lock()),
+        lambda: dist.all_reduce(None),
+        lambda: dist.all_gather([torch.ones(1)] * 2, torch.ones(1).long(), dist.group.WORLD),
+        lambda: dist.broadcast(torch.ones(1), source=0),
+        lambda: dist.gather_object(),
     ):
         dist.barrier()
-        with pytest.raises((RuntimeError, TypeError)):
+        with pytest.raises((RuntimeError, TypeError, ValueError)):
             refused()
         elastic.shrink()
         assert not elastic.generation().last_call_took_effect

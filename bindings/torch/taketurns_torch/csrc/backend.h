@@ -7,6 +7,8 @@
 #include <thread>
 
 #include "batch.h"
+#include "changing.h"
+#include "configurations.h"
 
 namespace taketurns::pytorch {
 
@@ -21,7 +23,7 @@ class Backend final : public c10d::Backend {
   ~Backend() override;
 
   /// These two return once the generation has joined.
-  static c10::intrusive_ptr<Backend> follow(SharedGroup& last, const ChangeOptions& options, bool ends_other_groups);
+  static c10::intrusive_ptr<Backend> follow(SharedGroup& last, const Change& change);
   static c10::intrusive_ptr<Backend> await(NextGroup next, std::shared_ptr<GroupEndpoint> endpoint);
   const std::string& id() const { return group_->id(); }
 #ifdef C10D_BACKEND_HAS_RECONFIGURE
@@ -95,6 +97,8 @@ class Backend final : public c10d::Backend {
   /// Waits until this thread may start a collective, and for the earlier ones on these buffers that the group cannot
   /// order before it.
   void await_prerequisites(const Buffers& buffers);
+  /// Call it while no other call of the group can start.
+  std::string label_next_collective();
   void add_to_open_batch(const c10::intrusive_ptr<Work>& work);
 
   /// It shares this group's endpoint and addresses, so it needs no store. Returns once all its ranks have joined.
@@ -104,8 +108,11 @@ class Backend final : public c10d::Backend {
   Result sum_sparse(const at::Tensor& tensor, const c10d::AllreduceOptions& options);
 
   std::shared_ptr<SharedGroup> group_;
+  std::shared_ptr<GroupEndpoint> reconfigurable_endpoint_;  // Its handle names it, so it outlives the groups.
+  Configurations configurations_;
   c10::intrusive_ptr<Options> options_;
   std::atomic<uint64_t> collectives_ = 0;
+  std::array<uint64_t, 64> recent_stamps_{};  // Those of the last collectives; see Callback::stamp_now().
   std::mutex batches_mutex_;
   std::map<std::thread::id, std::vector<Batch::Works>> open_batches_;  // The innermost is last.
   std::mutex splits_mutex_;

@@ -17,6 +17,7 @@ constexpr size_t kShownOfId = 5;
 
 std::atomic<uint64_t> last_stamp = 0;
 thread_local Callback* running_callback = nullptr;
+const auto pending_callbacks = std::make_shared<char>();  // Each holds a copy.
 
 }  // namespace
 
@@ -35,7 +36,7 @@ bool Attachments::includes(const Attachments& other) const {
   return job_ranks_.empty() ? other.job_ranks_.back() < size_ : std::ranges::includes(job_ranks_, other.job_ranks_);
 }
 
-Callback::Callback(const std::string& function, const std::vector<Source>& sources) {
+Callback::Callback(const std::string& function, const std::vector<Source>& sources) : until_run_(pending_callbacks) {
   for (const Source& source : sources) {
     if (const std::shared_ptr<Task> task = source.task.lock()) task->note_python_callback();
   }
@@ -57,7 +58,12 @@ Callback::Callback(const std::string& function, const std::vector<Source>& sourc
 
 void Callback::begin() { outer_ = std::exchange(running_callback, this); }
 
-void Callback::end() { running_callback = outer_; }
+void Callback::end() {
+  running_callback = outer_;
+  until_run_.reset();
+}
+
+bool Callback::is_any_pending() { return pending_callbacks.use_count() > 1; }
 
 Callback* Callback::current() { return running_callback; }
 

@@ -60,6 +60,8 @@ class Callback {
   void end();
   /// The innermost one that this thread is running, or null.
   static Callback* current();
+  /// Whether some callback has yet to run or to return.
+  static bool is_any_pending();
   /// A number that grows with every call and attachment. Whatever a callback does has that of its attachment.
   static uint64_t stamp_now();
 
@@ -80,6 +82,7 @@ class Callback {
   std::string path_;  // A hash of the attachments that lead from there to this one.
   Attachments::Counts attached_inside_;
   const uint64_t stamp_ = stamp_now();
+  std::shared_ptr<void> until_run_;
   Callback* outer_ = nullptr;  // The callback within which this one runs.
 };
 

@@ -1,30 +1,14 @@
 // A backend's next generation, as the ranks agree on it or as the program dictates it.
+#include <c10/util/ScopeExit.h>
 #include <c10/util/hash.h>
 
 #include <algorithm>
-#include <numeric>
 #include <random>
 
 #include "backend.h"
 #include "leaving.h"
 
 namespace taketurns::pytorch {
-namespace {
-
-constexpr Duration kLossCheck = std::chrono::milliseconds(100);
-
-/// After a loss, a rank that waits for this one in a healthy subgroup would never come to ask for the change.
-void await_leaving_other_groups(const NextGroup& next, const SharedGroup& last) {
-  std::vector<int> ranks(last.options().members.size());
-  std::iota(ranks.begin(), ranks.end(), 0);
-  follow_interrupts();
-  while (!wait_interruptibly([&](Duration slice) { return next.operation().wait_for(slice); }, kLossCheck)) {
-    raise_ctrl_c();
-    if (last.has_failed() || last.loss_among(ranks)) abandon_idle_groups(last);
-  }
-}
-
-}  // namespace
 
 c10::intrusive_ptr<Backend> Backend::await(NextGroup next, std::shared_ptr<GroupEndpoint> endpoint) {
   follow_interrupts();
@@ -36,20 +20,15 @@ c10::intrusive_ptr<Backend> Backend::await(NextGroup next, std::shared_ptr<Group
   return c10::make_intrusive<Backend>(SharedGroup::open(std::move(id), std::move(endpoint), std::move(group)));
 }
 
-c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const ChangeOptions& options, bool ends_other_groups) {
+c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const Change& change) {
   TORCH_CHECK(!last.is_inherited(), "taketurns: a process group cannot be used in a forked child");
   std::shared_ptr<GroupEndpoint> endpoint = last.endpoint();
-  std::optional<NextGroup> next;
-  try {
-    last.call({}, [&](Group& group) { next = group.begin_change(options); });
-  } catch (const Error& error) {
-    if (error.code() == ErrorCode::invalid_argument) throw std::invalid_argument(c10::str("taketurns: ", error.what()));
-    throw;
-  }
-  TORCH_CHECK_WITH(DistBackendError, next, "taketurns: the process group has been destroyed");
-  if (ends_other_groups) await_leaving_other_groups(*next, last);
-  c10::intrusive_ptr<Backend> backend = await(std::move(*next), std::move(endpoint));
+  c10::intrusive_ptr<Backend> backend = await(agree_on(change, last), std::move(endpoint));
   last.settle_doubts();
+  if (!change.ends_other_groups) return backend;
+  std::vector<int> survivors;
+  backend->group_->call({}, [&](Group& group) { survivors = group.change().previous_ranks; });
+  leave_other_groups(last, *backend->group_, survivors);
   return backend;
 }
 
@@ -57,6 +36,7 @@ c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const ChangeOptio
 
 void Backend::await_reconfiguring(int rank, int size) {
   group_->abort("it takes no calls before reconfigure()");
+  reconfigurable_endpoint_ = group_->endpoint();
   rank_ = rank;
   size_ = size;
 }
@@ -64,9 +44,9 @@ void Backend::await_reconfiguring(int rank, int size) {
 // The number keeps a process that is left over from an earlier launch out of the groups of this one.
 c10d::ReconfigureHandle Backend::get_reconfigure_handle() const {
   static const auto kOwnNumber = std::random_device()();
-  const std::shared_ptr<GroupEndpoint> endpoint = group_->endpoint();
-  TORCH_CHECK_WITH(DistBackendError, endpoint, "taketurns: the process group has been destroyed");
-  return c10::str(to_string(endpoint->address()), '/', kOwnNumber);
+  TORCH_CHECK_WITH(DistBackendError, reconfigurable_endpoint_,
+                   "taketurns: the process group has been destroyed, or was made without enable_reconfigure");
+  return c10::str(to_string(reconfigurable_endpoint_->address()), '/', kOwnNumber);
 }
 
 Backend::Result Backend::reconfigure(const c10d::ReconfigureOptions& request) {
@@ -92,8 +72,11 @@ Backend::Result Backend::reconfigure(const c10d::ReconfigureOptions& request) {
   for (const std::string& handle : handles)
     options.members.push_back(Address::resolve(handle.substr(0, handle.find('/'))));
 
-  const std::shared_ptr<SharedGroup> next = SharedGroup::open(group_->id(), group_->endpoint(), options);
-  next->set_timeout(group_->timeout());
+  const Duration timeout = group_->timeout();
+  group_->abort("it is being reconfigured");
+  const std::shared_ptr<SharedGroup> next = SharedGroup::open(group_->id(), reconfigurable_endpoint_, options);
+  const auto restore = c10::make_scope_exit([&] { group_->set_timeout(timeout); });
+  configurations_.enter(next, handles);
   abandon(std::exchange(group_, next));
   rank_ = options.rank;
   size_ = static_cast<int>(handles.size());

@@ -172,6 +172,8 @@ void note_calling_thread() {
     has_other_thread_called = true;
 }
 
+bool has_another_thread_called() { return has_other_thread_called; }
+
 void leave(const std::shared_ptr<SharedGroup>& group) {
   if (group->is_inherited()) return;
   follow_interrupts();
@@ -189,13 +191,6 @@ void abandon(const std::shared_ptr<SharedGroup>& group) {
   auto& abandoned = per_process<Abandoned>();
   const std::lock_guard lock(abandoned.mutex);
   abandoned.closings.push_back(close_in_background(group));
-}
-
-void abandon_idle_groups(const SharedGroup& kept) {
-  for (const auto& group : SharedGroup::all()) {
-    if (group.get() != &kept && !group->is_inherited() && group->endpoint() && !has_collectives_under_way(*group))
-      abandon(group);
-  }
 }
 
 void leave_at_exit(bool has_failed, bool will_finalize) {

@@ -7,13 +7,13 @@ namespace taketurns::pytorch {
 
 /// Call it before each call of the backend.
 void note_calling_thread();
+/// Whether any of the program's threads but the main one has done that.
+bool has_another_thread_called();
 
 /// For destroy_process_group(): waits for the group's collectives and callbacks, and leaves it.
 void leave(const std::shared_ptr<SharedGroup>& group);
-/// Leaves a group that has failed to join. That can take seconds, for which its error should not wait.
+/// Leaves a group in the background, since that can take seconds.
 void abandon(const std::shared_ptr<SharedGroup>& group);
-/// Leaves every group but this one in which no collective is under way.
-void abandon_idle_groups(const SharedGroup& kept);
 /// As leave(), for all groups, as the interpreter ends. `has_failed` says that an exception ends it.
 /// `will_finalize` says that Python goes on to finalize its objects, and then calls the C library's exit().
 void leave_at_exit(bool has_failed, bool will_finalize);

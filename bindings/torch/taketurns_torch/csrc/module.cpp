@@ -92,9 +92,10 @@ std::unique_ptr<Carrier> carry(const c10::intrusive_ptr<Backend>& backend) {
 }
 
 std::unique_ptr<Carrier> change(SharedGroup& last, std::vector<int> excluded, int newcomers,
-                                std::optional<double> patience, bool ends_other_groups) {
-  return carry(Backend::follow(last, {std::move(excluded), newcomers, patience ? from_seconds(*patience) : kForever},
-                               ends_other_groups));
+                                std::optional<double> patience, bool ends_other_groups,
+                                const std::function<void(bool)>& release_gloo) {
+  const ChangeOptions options{std::move(excluded), newcomers, patience ? from_seconds(*patience) : kForever};
+  return carry(Backend::follow(last, {options, ends_other_groups, std::cref(release_gloo)}));
 }
 
 std::unique_ptr<Carrier> join_running(const std::shared_ptr<GroupEndpoint>& endpoint, const std::string& member,
@@ -191,6 +192,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       .def("is_busy", is_busy, without_gil)
       .def("leave", leave, without_gil)
       .def("abort", &SharedGroup::abort, without_gil)
+      .def("change_among", &SharedGroup::change_among, without_gil)
       .def("loss_among", &SharedGroup::loss_among, without_gil)
       .def(
           "set_timeout", [](SharedGroup& self, double seconds) { self.set_timeout(from_seconds(seconds)); },
@@ -216,6 +218,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   module.def("addresses_by_interface", addresses_by_interface);
   module.def("connections_to_port", connections_to_port);
   module.def("group_named", SharedGroup::named, without_gil);
+  module.def("calls_of_this_thread", SharedGroup::calls_of_this_thread);
   module.def("check_message", check_message);
   module.def("share_endpoint", share_endpoint);
   module.def("join", join, without_gil);

@@ -142,6 +142,26 @@ std::optional<std::string> SharedGroup::loss_among(const std::vector<int>& ranks
   return std::nullopt;
 }
 
+bool SharedGroup::has_deaths() const {
+  const std::lock_guard lock(mutex_);
+  for (int rank = 0; membership_ && rank < membership_->group.size(); ++rank) {
+    if (membership_->group.death_of(rank)) return true;
+  }
+  return false;
+}
+
+// Each question takes a pair of streams. So the subgroup's first rank asks about all, and the others about that one.
+std::optional<std::string> SharedGroup::change_among(const std::vector<int>& ranks) const {
+  const std::lock_guard lock(mutex_);
+  for (const int rank : ranks) {
+    if (membership_ && membership_->group.has_ended_calls(rank))
+      return c10::str("rank ", options_.job_ranks.empty() ? rank : options_.job_ranks[rank],
+                      " is waiting to shrink or grow, so it cannot join a new group");
+    if (ranks.front() != options_.rank) break;
+  }
+  return std::nullopt;
+}
+
 GroupOptions SharedGroup::options() const {
   const std::lock_guard lock(mutex_);
   return options_;

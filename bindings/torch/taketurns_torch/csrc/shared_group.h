@@ -46,10 +46,14 @@ class SharedGroup {
   /// Returns once no operation uses its buffers.
   void abort(const std::string& reason);
   bool has_failed() const;
+  /// That includes the ranks that have been silent for too long.
+  bool has_deaths() const;
   /// Null once it is closed.
   std::shared_ptr<GroupEndpoint> endpoint() const;
   /// Returns a message if one of these ranks has died or left.
   std::optional<std::string> loss_among(const std::vector<int>& ranks) const;
+  /// The same if one of those with which this rank makes a subgroup has asked for a change instead.
+  std::optional<std::string> change_among(const std::vector<int>& ranks) const;
 
   /// Leaves the group, and cancels what is not done.
   void close();

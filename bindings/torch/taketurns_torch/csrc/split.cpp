@@ -46,7 +46,8 @@ c10::intrusive_ptr<Backend> Backend::subgroup(const std::string& id, const std::
     const Result joined = part->barrier({});
     // A new group cannot tell a dead rank from a late one, but this one can.
     for (int steps_since_loss = 0; !static_cast<Work&>(*joined).task().await_finished(kJoinStep);) {
-      const std::optional<std::string> loss = group_->loss_among(ranks);
+      std::optional<std::string> loss = group_->loss_among(ranks);
+      if (!loss) loss = group_->change_among(ranks);
       if (loss && ++steps_since_loss > kStepsForLastMessages) part->group_->abort(*loss);
     }
     joined->wait();

@@ -7,6 +7,8 @@
 #include <thread>
 
 #include "completer.h"
+#include "signals.h"
+#include "sole_wait.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -28,7 +30,12 @@ Task::Task(Kind kind, Operations operations, Buffers buffers, std::shared_ptr<Sh
       group_(std::move(group)) {}
 
 bool Task::await_end(Duration limit, Operation::Counted counted) {
-  const auto ends_within = [&](Duration slice) { return operation().wait_for(slice, counted); };
+  SoleWait sole(operation(), *group_);
+  const auto ends_within = [&](Duration slice) {
+    if (operation().wait_for(slice, counted)) return true;
+    if (limit == kForever && !is_collective()) sole.after_slice();
+    return false;
+  };
   return has_ended() || group_->wait(ends_within, limit);
 }
 
@@ -103,6 +110,7 @@ c10::intrusive_ptr<c10::ivalue::Future> Task::future() {
   std::unique_lock lock(mutex_);
   if (future_) return future_;
   future_ = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors());
+  future_stamp_ = stamp_of_running_callbacks().value_or(Callback::stamp_now());
   if (is_finished_) {  // It has no callbacks yet.
     failure_ ? future_->setError(failure_) : future_->markCompleted(c10::IValue(buffers_.results()));
     return future_;
@@ -111,6 +119,10 @@ c10::intrusive_ptr<c10::ivalue::Future> Task::future() {
   lock.unlock();
   after_end(queue(), &Task::complete_future);
   return future_;
+}
+
+std::optional<uint64_t> Task::stamp_of_running_callbacks() {
+  return completing != nullptr ? std::optional(completing->future_stamp_) : std::nullopt;
 }
 
 bool Task::has_future() const {
@@ -122,7 +134,7 @@ void Task::release() {
   std::unique_lock lock(mutex_);
   if (is_finished_ || future_ || group_->is_inherited()) return;
   lock.unlock();
-  after_end(nullptr, &Task::advance);
+  after_end(nullptr, &Task::advance_unasked);
 }
 
 void Task::after_end(const void* queue, void (Task::*method)()) {
@@ -200,6 +212,10 @@ void Task::advance() {
   if (obstacle()) future();  // Its Completer then waits.
   lock.lock();
   if (!future_) mark_finished();
+}
+
+void Task::advance_unasked() {
+  is_receive() ? run_between_handlers([task = shared_from_this()] { task->advance(); }) : advance();
 }
 
 void Task::complete_future() {

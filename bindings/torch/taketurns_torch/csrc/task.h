@@ -59,8 +59,10 @@ class Task : public std::enable_shared_from_this<Task> {
   void note_python_callback() { needs_python_ = true; }
   /// See SharedGroup::note_doubt().
   void keep_results_if_it_fails() { keeps_results_ = true; }
-  /// Its owner is letting go, so it must stay alive, and finish, by itself.
+  /// Makes it stay alive, and finish, by itself.
   void release();
+  /// If this thread is completing a future, Callback::stamp_now() as of the first request for that.
+  static std::optional<uint64_t> stamp_of_running_callbacks();
   /// The Completer's queue for its future.
   const void* queue() const { return group_->queue_for(is_from_callback_ && is_collective()); }
 
@@ -74,6 +76,7 @@ class Task : public std::enable_shared_from_this<Task> {
   void release_storages();
   /// Finishes a task that has ended, unless that needs a Completer.
   void advance();
+  void advance_unasked();
   void complete_future();
   /// An earlier task that a barrier must still wait for.
   std::shared_ptr<Task> obstacle() const;
@@ -102,6 +105,7 @@ class Task : public std::enable_shared_from_this<Task> {
   mutable std::weak_ptr<const Task> awaited_;  // One of its callbacks is waiting for that task's.
   std::vector<c10::Storage> replaced_data_;
   c10::intrusive_ptr<c10::ivalue::Future> future_;  // Null until somebody asks for it.
+  uint64_t future_stamp_ = 0;
   bool is_finished_ = false;
 };
 

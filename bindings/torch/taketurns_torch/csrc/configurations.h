@@ -1,0 +1,33 @@
+// Lets only one side of a partition go on, where the program dictates the members. This is called without the GIL.
+#pragma once
+
+#include "shared_group.h"
+
+namespace taketurns::pytorch {
+
+/// The groups of one backend in which other ranks may have gone on. That is its present one, and any later ones that
+/// it has failed to enter at the last moment.
+///
+/// A new list may leave out a member of such a group only if that group votes for it, as in a shrink. A rank that has
+/// lost the vote can still enter a list beside ranks that have come further, or beside all of its old group.
+class Configurations {
+ public:
+  using Handles = std::vector<std::string>;
+
+  /// Returns once all of `next`'s ranks have entered it. Throws if they have no quorum.
+  void enter(const std::shared_ptr<SharedGroup>& next, const Handles& handles);
+  void close();
+
+ private:
+  struct Configuration {
+    Handles handles;
+    std::shared_ptr<SharedGroup> group;  // Null once this rank has lost a vote in it.
+  };
+
+  static bool consents(Configuration& last, const Handles& handles, Duration timeout);
+
+  std::vector<Configuration> possible_;
+  int64_t version_ = 0;  // Each list that is entered has a higher one than all of its ranks had.
+};
+
+}  // namespace taketurns::pytorch

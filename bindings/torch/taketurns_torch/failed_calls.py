@@ -1,0 +1,49 @@
+"""Notes the collective calls that raise before PyTorch has dispatched them, since those take no effect."""
+
+from __future__ import annotations
+
+import functools
+import inspect
+from collections.abc import Callable
+from types import FunctionType
+from typing import Any
+
+from torch.distributed import distributed_c10d as c10d
+
+from . import extension
+from .lookup import native_group
+
+_COLLECTIVES = ("all_gather", "all_reduce", "all_to_all", "barrier", "broadcast", "gather", "reduce", "scatter")
+
+
+def wrap_in_place(name: str, wrap: Callable[[Any], Callable[..., Any]]) -> None:
+    """A program may have imported PyTorch's function already, so this replaces what its outermost decorator calls."""
+    decorated = getattr(c10d, name)
+    for cell in decorated.__closure__ or ():
+        if inspect.isfunction(cell.cell_contents):
+            cell.cell_contents = functools.wraps(cell.cell_contents)(wrap(cell.cell_contents))
+
+
+def _noting_failure(function: Callable[..., Any]) -> Callable[..., Any]:
+    calls_so_far = extension.load().calls_of_this_thread
+    position = list(inspect.signature(function).parameters).index("group")
+
+    def call(*arguments: Any, **options: Any) -> Any:
+        before = calls_so_far()
+        try:
+            return function(*arguments, **options)
+        except BaseException:
+            group = arguments[position] if len(arguments) > position else options.get("group")
+            is_group = group is None or isinstance(group, c10d.ProcessGroup)
+            if calls_so_far() == before and is_group and (ours := native_group(group)) is not None:
+                ours.note_call_that_never_began()
+            raise
+
+    return call
+
+
+@functools.cache
+def install() -> None:
+    for name in c10d.__all__:
+        if name.startswith(_COLLECTIVES) and type(vars(c10d)[name]) is FunctionType:
+            wrap_in_place(name, _noting_failure)

@@ -1,0 +1,53 @@
+"""Ends other ranks' waits for this one in Gloo's groups, which know nothing of a change."""
+
+from __future__ import annotations
+
+import contextlib
+import sys
+import weakref
+from collections.abc import Callable
+from datetime import timedelta
+from typing import Any
+
+import torch
+from torch.distributed import distributed_c10d as c10d
+
+_UNUSED_TAG = 2**31 - 1
+
+# Under TORCH_DISTRIBUTED_DEBUG=DETAIL, each of a group's collectives first waits in one of these.
+_checkers: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
+
+
+class Connections:
+    """Those that Gloo keeps for these process groups."""
+
+    def __init__(self, groups: list[Any]) -> None:
+        self._idle = [_checkers[group] for group in groups if group in _checkers]
+        with_gloo = [group for group in groups if "cpu:gloo" in c10d._world.pg_backend_config.get(group, "")]
+        self._maybe_busy = [group._get_backend(torch.device("cpu")) for group in with_gloo]
+
+    def release(self, has_fault: bool) -> None:
+        """Gloo does not tell whether calls are running, so only a fault justifies the risk of cutting one short."""
+        while self._idle or (has_fault and self._maybe_busy):
+            _disconnect((self._idle or self._maybe_busy).pop())
+
+
+def _disconnect(backend: Any) -> None:
+    """Gloo's abort() does nothing, but a wait that times out closes all of the group's connections."""
+    with contextlib.suppress(RuntimeError):
+        receive = getattr(backend, "wrapped_pg", backend).recv_anysource([torch.empty(1, device="cpu")], _UNUSED_TAG)
+        receive.wait(timedelta(milliseconds=1))
+
+
+def _noting_the_checker(original: Callable[..., None]) -> Callable[..., None]:
+    def initialize(wrapper: Any, backend: Any, checker: Any) -> None:
+        original(wrapper, backend, checker)
+        if (maker := sys._getframe(1).f_back) and isinstance(group := maker.f_locals.get("pg"), c10d.ProcessGroup):
+            _checkers[group] = checker
+
+    return initialize
+
+
+def install() -> None:
+    if wrapper := getattr(c10d, "_ProcessGroupWrapper", None):
+        wrapper.__init__ = _noting_the_checker(wrapper.__init__)

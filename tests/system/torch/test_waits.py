@@ -1,0 +1,207 @@
+"""Every kind of wait ends when the rank that it needs dies, leaves, gives up or asks for a change, at Ctrl-C, and at
+its deadline. A change lets the calls finish that it has not doomed."""
+
+import contextlib
+import multiprocessing
+import os
+import signal
+import tempfile
+import threading
+import time
+from datetime import timedelta
+
+import pytest
+import ranks
+import torch
+import torch.distributed as dist
+from ranks import hear, tell
+from taketurns_torch import elastic
+
+NEVER = timedelta(hours=1)
+SOON = timedelta(seconds=3)
+LIMIT = 120  # Seconds, for what must not wait for a timeout.
+
+
+# Rank 1 waits for rank 0.
+WAITS = {
+    "recv": lambda group, *_: dist.recv(torch.ones(1), 0, group),
+    "any source": lambda group, *_: dist.recv(torch.ones(1), group=group),
+    "send": lambda group, *_: dist.send(torch.ones(1), 0, group),
+    "large send": lambda group, *_: dist.send(torch.ones(1 << 20), 0, group),
+    "batch": lambda group, *_: dist.batch_isend_irecv([dist.P2POp(dist.irecv, torch.ones(1), 0, group)] * 2)[0].wait(),
+    "future": lambda group, *_: dist.irecv(torch.ones(1), 0, group).get_future().wait(),
+    "collective": lambda group, *_: dist.all_reduce(torch.ones(1), group=group),
+    "backward": lambda _, loss, __: loss.backward(),
+    "new_group": lambda _, __, timeout: dist.new_group(timeout=timeout),
+}
+
+
+def play_cell(rank, path, wait, backend, ending):
+    signal.alarm(LIMIT)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    dist.init_process_group("taketurns", store=(store := dist.FileStore(path)), rank=rank, world_size=2, timeout=NEVER)
+    group = dist.new_group(backend=backend, timeout=NEVER) if backend else dist.group.WORLD
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1), process_group=group)
+    loss = model(torch.ones(1)).sum()
+    dist.barrier()
+    if rank == 1:
+        if ending == "deadline":
+            dist.distributed_c10d._set_pg_timeout(SOON, group)
+        tell("waiting")
+        with pytest.raises((KeyboardInterrupt, RuntimeError)) as raised:
+            try:
+                if ending == "Ctrl-C":
+                    threading.Timer(2, os.kill, [os.getpid(), signal.SIGINT]).start()
+                WAITS[wait](group, loss, SOON if ending == "deadline" else NEVER)
+            finally:
+                time.sleep(0)  # An interrupt may follow the error of backward().
+        is_gloos = backend == "gloo" or dist.get_debug_level() == dist.DebugLevel.DETAIL
+        assert raised.type is KeyboardInterrupt if ending == "Ctrl-C" else is_gloos or "rank" in str(raised.value)
+    else:
+        hear("waiting")
+        time.sleep(0.5)
+        if ending == "death":
+            os._exit(0)
+        if ending == "leaving":
+            dist.destroy_process_group()
+        if ending == "giving up":
+            group.abort()
+    if ending == "change":
+        assert elastic.shrink().size() == 2
+    if ending == "change after an error":
+        try:
+            raise MemoryError
+        except MemoryError:
+            assert elastic.shrink().size() == 2
+    store.set("over", "") if rank == 1 else store.wait(["over"])
+    os._exit(0)
+
+
+def play_column(ending, backends):
+    """Each cell is a job of its own. They are forked, since importing PyTorch takes most of a job's time."""
+    import torch._dynamo  # noqa: F401  (Each model would load it.)
+
+    cells = [(wait, backend) for wait in WAITS for backend in backends if is_possible(wait, backend, ending)]
+    fork = multiprocessing.get_context("fork").Process
+    with tempfile.TemporaryDirectory() as folder:
+        jobs = [
+            (cell, fork(target=play_cell, args=(rank, f"{folder}/{index}", *cell, ending)))
+            for index, cell in enumerate(cells)
+            for rank in range(2)
+        ]
+        for _, process in jobs:
+            process.start()
+        for _, process in jobs:
+            process.join()
+    assert not (failed := {cell for cell, process in jobs if process.exitcode}), failed
+
+
+def is_possible(wait, backend, ending):
+    if wait == "new_group":  # A rank may still make one after an abort. Giving that up has a test of its own.
+        return backend is None and ending != "giving up"
+    return backend != "gloo" or wait not in ("future", "any source")  # Gloo has no such futures, and ends no such wait.
+
+
+@pytest.mark.parametrize("ending", ["death", "leaving", "giving up", "change", "Ctrl-C", "deadline"])
+def test_every_wait_ends(ending):
+    ranks.run(play_column, 1, ending, [None, "taketurns"])
+
+
+def test_a_change_ends_the_waits_in_a_gloo_subgroup():
+    ranks.run(play_column, 1, "change after an error", ["gloo"])
+
+
+def test_a_change_ends_the_waits_in_the_debugging_wrapper():
+    ranks.run(play_column, 1, "change", [None, "taketurns"], TORCH_DISTRIBUTED_DEBUG="DETAIL")
+
+
+def start():
+    dist.init_process_group("taketurns", timeout=NEVER)
+    signal.alarm(LIMIT)
+    return dist.get_rank()
+
+
+def give_a_new_group_up(impatient):
+    if (rank := start()) < 2:
+        with pytest.raises(dist.DistStoreError, match="rank 2 did not join"):
+            dist.new_group(timeout=2 * SOON if rank == impatient else NEVER)
+    dist.barrier()
+
+
+@pytest.mark.parametrize("impatient", [0, 1])
+def test_a_rank_that_gives_a_new_group_up_says_so(impatient):
+    ranks.run(give_a_new_group_up, 3, impatient)
+
+
+def change_beside_running_calls(backend):
+    """Rank 0 asks long before the others have made their calls."""
+    rank = start()
+    group = dist.new_group(backend=backend) if backend else None
+    if rank > 0:
+        hear("asking")
+        time.sleep(4)
+        dist.barrier(dist.new_group([1, 2]))
+    total, message = torch.ones(1 << 22), torch.full([1 << 22], rank)
+    works = [dist.all_reduce(total, group=group, async_op=True)]
+    if rank < 2:
+        works.append((dist.irecv if rank else dist.isend)(message, 1 - rank, group))
+    if backend != "gloo":
+        works.append(works[0].get_future().then(lambda _: dist.all_reduce(total, group=group)))
+    tell("asking")
+    assert elastic.shrink().size() == 3
+    for work in works:
+        work.wait()
+    assert total.unique() == (3 if backend == "gloo" else 9) and message.unique() == (2 if rank == 2 else 0)
+    dist.barrier()
+    os._exit(0)
+
+
+@pytest.mark.parametrize("backend", [None, "taketurns", "gloo"])
+def test_a_change_without_a_failure_lets_calls_and_callbacks_finish(backend):
+    ranks.run(change_beside_running_calls, 3, backend)
+
+
+def shrink_beside_a_busy_subgroup(backend, fault):
+    rank = start()
+    pair, whole = dist.new_group([0, 1], backend=backend), dist.new_group()
+    dist.barrier()
+    if rank == 2:
+        os.kill(os.getpid(), signal.SIGKILL) if fault == "death" else time.sleep(LIMIT)
+    if rank == 0:
+        for group in (pair, whole):
+            dist.all_reduce(torch.ones(1), group=group, async_op=True).get_future().then(lambda _: None)
+    else:
+        with pytest.raises(RuntimeError):
+            dist.recv(torch.ones(1), 0, pair)
+    assert elastic.shrink([2] if fault == "hang" else []).size() == 2
+    dist.barrier()
+    os._exit(0)
+
+
+@pytest.mark.parametrize("fault", ["death", "hang"])
+@pytest.mark.parametrize("backend", ["taketurns", "gloo"])
+def test_after_a_fault_a_change_waits_for_no_subgroup(backend, fault):
+    ranks.run(shrink_beside_a_busy_subgroup, 3, backend, fault, ends_badly=[2])
+
+
+def serve_without_a_worker(end, other_thread):
+    """Rank 1 waits for rank 0's answer, which waits for rank 2's message."""
+    rank, tensor = start(), torch.ones(1)
+    dist.barrier()
+    if rank == 2:
+        return os.kill(os.getpid(), signal.SIGKILL) if end == "death" else None
+    if rank == 1 and other_thread:
+        timer = threading.Timer(LIMIT if other_thread == "idle daemon" else 12, dist.send, [tensor, 0])
+        timer.daemon = "daemon" in other_thread
+        timer.start()
+    with contextlib.nullcontext() if "sending" in other_thread else pytest.raises(RuntimeError, match="rank 2"):
+        dist.send(tensor, dist.recv(tensor)) if rank == 0 else dist.recv(torch.ones(1), 0)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [("death", ""), ("leaving", ""), ("death", "idle daemon"), ("death", "sending"), ("leaving", "sending daemon")],
+    ids=" ".join,
+)
+def test_a_receive_from_any_source_fails_once_nobody_is_left_to_send(case):
+    ranks.run(serve_without_a_worker, 3, *case, ends_badly=[2], TAKETURNS_SILENCE="1000s")
