@@ -4,14 +4,20 @@ from __future__ import annotations
 
 import functools
 import gc
+import importlib
 import sys
 
 import torch
 
 _DTENSOR = "torch.distributed.tensor"
+_TAG = "cache_key_tag"
+_OUR_PART = " taketurns "
 
 
-def forget_groups() -> None:
+def forget_groups(successor: str) -> None:
+    # The compiler's cache on disk takes meshes of one shape for equal.
+    config = importlib.import_module("torch.compiler.config")
+    setattr(config, _TAG, getattr(config, _TAG).partition(_OUR_PART)[0] + _OUR_PART + successor)
     if "torch._dynamo" in sys.modules:  # Compiled code has ranks, sizes and the names of groups as constants.
         torch.compiler.reset()
     if _DTENSOR in sys.modules:

@@ -9,6 +9,7 @@ import contextlib
 import dataclasses
 import functools
 import inspect
+import threading
 import weakref
 from collections.abc import Callable
 from typing import Any
@@ -17,6 +18,7 @@ import torch
 from torch._C._distributed_c10d import Work
 
 from . import ddp_hooks, extension
+from .turns import Sequence, Turn, finish, is_in_a_turn
 
 _MAX_NAME = 20  # So that a collective's label has room for the rest.
 _add_done_callback = torch._C.Future.add_done_callback
@@ -29,9 +31,17 @@ class _Origin:
     sources: tuple[Any, ...] = ()
     needs_only_collectives: bool = False  # So it is bound to end.
     works: tuple[weakref.ref[Any], ...] = ()
-    turns: tuple[ddp_hooks.Turn, ...] = ()
+    turns: tuple[Turn, ...] = ()
+    seen_done_by: int | None = None  # The thread that has completed it, or waited for it.
 
-    def may_need(self, turn: ddp_hooks.Turn) -> bool:
+    def is_known_to_be_done(self) -> bool:
+        """Whether this thread's own calls show that, so that it holds on every rank."""
+        has_awaited_works = (
+            self.needs_only_collectives and not self.turns and all(map(ddp_hooks.has_awaited, self.works))
+        )
+        return has_awaited_works or self.seen_done_by == threading.get_ident()
+
+    def may_need(self, turn: Turn) -> bool:
         """Any callback may be the one to complete a program's own future."""
         return turn in self.turns or not self.sources
 
@@ -46,7 +56,20 @@ def _set_origin(future: Any, origin: _Origin) -> None:
 
 
 def _origin_of(future: Any) -> _Origin | None:
-    return _Origin() if isinstance(future, torch.futures.Future) else _origins.get(weakref.ref(future))
+    return _origins.get(weakref.ref(future)) or (_Origin() if isinstance(future, torch.futures.Future) else None)
+
+
+def _seen_done(origin: _Origin) -> _Origin:
+    return dataclasses.replace(origin, seen_done_by=threading.get_ident())
+
+
+def _noting_completion(original: Callable[[Any, Any], None]) -> Callable[[Any, Any], None]:
+    @functools.wraps(original)
+    def set_result(self: Any, result: Any) -> None:
+        original(self, result)
+        _set_origin(self, _seen_done(_Origin()))
+
+    return set_result
 
 
 def _name_of(callback: Any) -> str:
@@ -90,7 +113,7 @@ def _await_end(future: Any) -> None:
         future.wait()
 
 
-def _relay_in_turn(sequence: ddp_hooks.Sequence, future: Any, origin: _Origin, relay: Any) -> _Origin:
+def _relay_in_turn(sequence: Sequence, future: Any, origin: _Origin, relay: Any) -> _Origin:
     """Has the sequence complete the relay once the future is done. Returns the relay's origin."""
 
     def pass_on() -> None:
@@ -98,9 +121,10 @@ def _relay_in_turn(sequence: ddp_hooks.Sequence, future: Any, origin: _Origin, r
         relay.set_result(None)
 
     if origin.needs_only_collectives:
-        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works),))
+        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works, future.done()),))
     # It may never be done, so it must not hold up the sequence.
-    _add_done_callback(future, lambda _: sequence.add(pass_on) if ddp_hooks.current_sequence() else pass_on())
+    in_turn = functools.partial(sequence.add, pass_on, is_due=True)
+    _add_done_callback(future, lambda _: in_turn() if ddp_hooks.current_sequence() else pass_on())
     return origin
 
 
@@ -121,13 +145,16 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
                 exits.append(error)
                 raise
 
-        if origin and (sequence := ddp_hooks.current_sequence()):
+        sequence = ddp_hooks.current_sequence()
+        if origin and sequence and origin.is_known_to_be_done():
+            derived, origin = original(future, run), _seen_done(origin)
+        elif origin and sequence:
             derived = original(relay := torch.futures.Future(), run)
             origin = _relay_in_turn(sequence, future, origin, relay)
             if ddp_hooks.must_precede_the_next_hook(callback):
                 sequence.finish()
         else:
-            if origin and origin.needs_only_collectives and ddp_hooks.is_in_a_turn():
+            if origin and origin.needs_only_collectives and is_in_a_turn():
                 _await_end(future)  # So that it runs within the turn.
             derived = original(future, run)
         if exits:  # PyTorch would turn a Ctrl-C in a callback that runs at once into the future's error.
@@ -144,8 +171,11 @@ def _awaiting_sources(original: Callable[..., Any]) -> Callable[..., Any]:
     def wait(future: Any) -> Any:
         if (origin := _origin_of(future)) is None:
             return original(future)
-        ddp_hooks.finish(origin.may_need)
-        return extension.load().wait_for_future(original, future, origin.sources)
+        finish(origin.may_need)
+        value = extension.load().wait_for_future(original, future, origin.sources)
+        if ddp_hooks.current_sequence():
+            _set_origin(future, _seen_done(origin))
+        return value
 
     return wait
 
@@ -158,6 +188,7 @@ def install() -> None:
         (torch._C.Future, "then", _announcing_callback),
         (torch._C.Future, "add_done_callback", _announcing_callback),
         (torch._C.Future, "wait", _awaiting_sources),
+        (torch.futures.Future, "set_result", _noting_completion),
         (torch.distributed, "_register_comm_hook", ddp_hooks.watching_the_hook),
     ]:
         setattr(owner, name, wrap(getattr(owner, name)))

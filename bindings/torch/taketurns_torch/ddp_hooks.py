@@ -11,7 +11,6 @@ import collections
 import contextvars
 import functools
 import inspect
-import queue
 import threading
 import weakref
 from collections.abc import Callable
@@ -19,71 +18,18 @@ from typing import Any
 
 import torch
 
-from . import extension, held_signals, interrupts
+from . import extension, held_signals, turns
 from .lookup import native_group
+from .turns import Sequence
 
 _Hook = Callable[[Any, Any], Any]
-_SLICE = 0.05  # Seconds. A Ctrl-C that the kernel gives to another thread does not end a wait for a lock.
-
-
-class Turn:
-    """One callback's place in a Sequence."""
-
-    def __init__(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...]) -> None:
-        self.action = action
-        self.works = works  # Those whose futures it follows.
-        self.may_communicate = threading.Event()
-        self.until_ended = threading.Lock()
-        self.until_ended.acquire()
-
-    def run(self) -> None:
-        extension.load().call_before_collectives(self.may_communicate.wait)
-        try:
-            self.action()
-        finally:
-            del self.action  # It holds tensors, and may hold the model.
-            self.until_ended.release()
-
-
-class Sequence:
-    """The callbacks of one model's hook, in the order of their attachment."""
-
-    def __init__(self) -> None:
-        self.turns: collections.deque[Turn] = collections.deque()  # Those that nobody has waited for.
-
-    @functools.cached_property
-    def _queue(self) -> queue.SimpleQueue[Turn | None]:
-        turns: queue.SimpleQueue[Turn | None] = queue.SimpleQueue()
-        threading.Thread(target=_serve, args=(turns,), name="taketurns-hooks", daemon=True).start()
-        weakref.finalize(self, turns.put, None).atexit = False
-        return turns
-
-    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = ()) -> Turn:
-        self._queue.put(turn := Turn(action, works))
-        self.turns.append(turn)
-        _this_thread.sequences.add(self)
-        return turn
-
-    def finish(self, is_needed: Callable[[Turn], bool] = lambda _: True) -> None:
-        """Returns once the turns that are needed, and all before them, have ended."""
-        count = max((index + 1 for index, turn in enumerate(self.turns) if is_needed(turn)), default=0)
-        if not (due := [self.turns.popleft() for _ in range(count)]):
-            return
-        with held_signals.hold():
-            for turn in due:
-                turn.may_communicate.set()
-            try:
-                while not due[-1].until_ended.acquire(timeout=_SLICE):
-                    pass
-            except KeyboardInterrupt:
-                interrupts.abort_busy_groups()
-                raise
+_POLLS_OF_A_WAIT = 16  # A hook that asks one work so often is waiting for it.
 
 
 class _ThreadState(threading.local):
     def __init__(self) -> None:
-        self.sequences: weakref.WeakSet[Sequence] = weakref.WeakSet()  # Those to which it has added.
-        self.runs_turns = False
+        self.awaited_works: collections.deque[weakref.ref[Any]] = collections.deque(maxlen=64)
+        self.polls: collections.Counter[int] = collections.Counter()  # In the running hook, by the work's id.
         self.nested_passes = 0
 
 
@@ -93,27 +39,14 @@ _of_running_hook: contextvars.ContextVar[Sequence | None] = contextvars.ContextV
 _after_shadowing: contextvars.ContextVar[list[Callable[[], Any]] | None] = contextvars.ContextVar("left", default=None)
 
 
-def _serve(turns: queue.SimpleQueue[Turn | None]) -> None:
-    extension.load().become_helper()
-    torch.set_grad_enabled(False)  # As in a hook.
-    _this_thread.runs_turns = True
-    while turn := turns.get():
-        turn.run()
-
-
 def current_sequence() -> Sequence | None:
     """None outside a hook."""
     return _of_running_hook.get()
 
 
-def is_in_a_turn() -> bool:
-    return _this_thread.runs_turns
-
-
-def finish(is_needed: Callable[[Turn], bool]) -> None:
-    """Call it before a wait. Only the waits of the hooks' own thread have the same place on every rank."""
-    for sequence in list(_this_thread.sequences):
-        sequence.finish(is_needed)
+def has_awaited(work: weakref.ref[Any]) -> bool:
+    """Whether this thread has lately seen its wait() return."""
+    return any(each is work for each in _this_thread.awaited_works)
 
 
 def _is_compressing_by_powersgd(state: Any) -> bool:
@@ -130,19 +63,37 @@ def must_precede_the_next_hook(callback: Any) -> bool:
     return not getattr(inspect.getclosurevars(callback).nonlocals.get("state"), "warm_start", True)
 
 
-def _run_hook(sequence: Sequence, comm_hook: _Hook, state: Any, bucket: Any) -> Any:
-    def run_whole(_: Any) -> Any:
-        extension.load().before_a_collective()
-        return comm_hook(state, bucket).wait()
+def _put_off(sequence: Sequence, hook: Callable[[], Any], group: Any) -> Any:
+    """Runs the hook in a turn. The future that it returns may be completed in a later one."""
 
-    token = _of_running_hook.set(sequence)
-    try:
-        if not _is_compressing_by_powersgd(state):
-            return comm_hook(state, bucket)
+    def run(_: Any) -> None:
+        extension.load().before_a_collective((group or torch.distributed.group.WORLD).group_name)
+        hook().add_done_callback(ended.set_result)
+
+    def pass_failure_on(done: Any) -> None:
+        try:
+            done.wait()
+        except Exception:
+            ended.set_result(done)
+
+    begun, ended = torch.futures.Future(), torch.futures.Future()
+    begun.then(run).add_done_callback(pass_failure_on)
+    result = ended.then(lambda outcome: outcome.value().wait())
+    sequence.add(lambda: begun.set_result(None))
+    return result
+
+
+def _run_hook(sequence: Sequence, comm_hook: _Hook, state: Any, bucket: Any) -> Any:
+    if _is_compressing_by_powersgd(state):
         # One bucket's callbacks may clear the memory that the hook has prepared for the next, so the hook waits too.
-        (ready := torch.futures.Future()).set_result(None)
-        return ready.then(run_whole)
+        return _put_off(sequence, lambda: comm_hook(state, bucket), state.process_group)
+    token = _of_running_hook.set(sequence)
+    _this_thread.polls.clear()
+    try:
+        sequence.running_hook = turns.RunningHook()
+        return comm_hook(state, bucket)
     finally:
+        sequence.running_hook = None
         _of_running_hook.reset(token)
 
 
@@ -162,7 +113,7 @@ def watching_the_hook(original: Callable[..., None]) -> Callable[..., None]:
                 if bucket.is_last():
                     sequence.finish()
             elif bucket.is_last() or _this_thread.nested_passes == 1:  # DDP may skip the last bucket.
-                torch.autograd.Variable._execution_engine.queue_callback(sequence.finish)  # Before DDP's final wait.
+                torch.autograd.Variable._execution_engine.queue_callback(sequence.end_pass)  # Before DDP's final wait.
             return future
 
         original(reducer, state, hook)
@@ -176,10 +127,30 @@ def _finishing_its_callbacks(original: Callable[..., bool]) -> Callable[..., boo
     def wait(self: Any, *arguments: Any, **options: Any) -> bool:
         result = original(self, *arguments, **options)
         if result:
-            finish(lambda turn: any(work() is self for work in turn.works))
+            turns.finish(lambda turn: turn.follows(self))
+            _this_thread.awaited_works.append(weakref.ref(self))
         return result
 
     return wait
+
+
+def _minding_its_callbacks(original: Callable[[Any], bool]) -> Callable[[Any], bool]:
+    """A glance must start no collective, since it finds the work done on only some ranks."""
+
+    @functools.wraps(original)
+    def is_completed(self: Any) -> bool:
+        if not original(self):
+            return False
+        sequence = current_sequence()
+        if sequence and any(turn.follows(self) and not turn.has_ended for turn in sequence.turns):
+            _this_thread.polls[id(self)] += 1
+            if _this_thread.polls[id(self)] < _POLLS_OF_A_WAIT:
+                return False
+            _this_thread.polls.clear()
+        turns.finish(lambda turn: turn.follows(self))
+        return True
+
+    return is_completed
 
 
 def _following_the_callbacks(original: Callable[..., Any]) -> Callable[..., Any]:
@@ -201,6 +172,9 @@ def _holding_handlers(original: Callable[..., Any]) -> Callable[..., Any]:
             try:
                 _this_thread.nested_passes += 1
                 return original(*arguments, **options)
+            except BaseException:
+                turns.release_all()
+                raise
             finally:
                 _this_thread.nested_passes -= 1
 
@@ -229,7 +203,7 @@ def _finishing_last(original: Callable[[Any], None]) -> Callable[[Any], None]:
 def _watch_waits() -> None:
     work, join_hook = torch.distributed.Work, torch.nn.parallel.distributed._DDPJoinHook
     work.wait = _finishing_its_callbacks(work.wait)
-    work.is_completed = _finishing_its_callbacks(work.is_completed)
+    work.is_completed = _minding_its_callbacks(work.is_completed)
     torch.distributed.ProcessGroup.barrier = _following_the_callbacks(torch.distributed.ProcessGroup.barrier)
     run_backward = _holding_handlers(torch.autograd._engine_run_backward)
     torch.autograd._engine_run_backward = torch.compiler.disable(run_backward, recursive=False)

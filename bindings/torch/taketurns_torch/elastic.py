@@ -30,6 +30,8 @@ class Generation:
     number: int
     previous_ranks: list[int | None]  # For each rank, its rank in that group, or None for a newcomer.
     _last_call: bool | str  # Whether it took effect, or why neither answer is true.
+    # Whether a rank was left out, or had been out of reach for too long although it is back.
+    follows_a_loss: bool = dataclasses.field(default=False, compare=False)
 
     @property
     def last_call_took_effect(self) -> bool:
@@ -39,7 +41,8 @@ class Generation:
         return self._last_call
 
 
-_last_calls: weakref.WeakKeyDictionary[Any, bool | str] = weakref.WeakKeyDictionary()  # By the group that followed.
+# The last two fields of each group's Generation.
+_histories: weakref.WeakKeyDictionary[Any, tuple[bool | str, bool]] = weakref.WeakKeyDictionary()
 
 
 def shrink(excluded: Sequence[int] = (), group: Any = None) -> Any:
@@ -81,8 +84,8 @@ def newcomers_waiting() -> int:
 
 def generation(group: Any = None) -> Generation:
     number, previous = _ours(group).generation()
-    last_call = _last_calls.get(group or c10d.GroupMember.WORLD, False)
-    return Generation(number, [rank if rank >= 0 else None for rank in previous], last_call)
+    history = _histories.get(group or c10d.GroupMember.WORLD, (False, False))
+    return Generation(number, [rank if rank >= 0 else None for rank in previous], *history)
 
 
 def _ours(group: Any) -> Any:
@@ -109,7 +112,8 @@ def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timed
     seconds = None if patience is None else patience.total_seconds()
     ours, gloo = _ours(group), gloo_groups.Connections(list(c10d._world.pg_map) if is_default else [group])
     carrier = extension.load().change(ours, list(excluded), newcomers, seconds, is_default, gloo.release)
-    last_call = _settle_last_call(group)
+    last_call, size = _settle_last_call(group), group.size()
+    was_out_of_reach = ours.has_failed_by_silence() or ours.has_deaths()
     backend, store = joining.backend_in(carrier), c10d._get_process_group_store(group)
     while hasattr(store, "underlying_store"):
         store = store.underlying_store
@@ -118,7 +122,9 @@ def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timed
         for other in c10d._world.pg_map:
             other.abort()
     c10d.destroy_process_group(group)
-    _last_calls[successor := _register(backend, carrier.id, store, job_ranks)] = last_call
+    successor = _register(backend, carrier.id, store, job_ranks)
+    survivors = sum(rank is not None for rank in generation(successor).previous_ranks)
+    _histories[successor] = last_call, was_out_of_reach or survivors < size
     return successor
 
 
@@ -145,7 +151,7 @@ def _register(backend: Any, name: str, store: Any, last_job_ranks: list[int] | N
         # What still names an earlier generation's group must fail, and not find a new one. Newcomers count alike.
         world.group_count = generation(group).number * _NAMES_PER_GENERATION
         joining.continue_job()
-    caches.forget_groups()
+    caches.forget_groups(name)
     return group
 
 

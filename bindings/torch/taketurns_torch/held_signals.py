@@ -7,6 +7,7 @@ Ctrl-C with Python's default handler is never held.
 from __future__ import annotations
 
 import _signal  # type: ignore[import]
+import asyncio
 import contextlib
 import ctypes
 import dataclasses
@@ -37,6 +38,7 @@ class _Held:
 
     handlers: dict[int, Callable[[], Any]] = dataclasses.field(default_factory=dict)
     holds: int = 0
+    thread: int | None = threading.main_thread().ident  # The one that holds them.
     first_ctrl_c: float = 0.0
     stalled_call: int = 0  # The number of the last one that a handler has stopped waiting for.
 
@@ -136,7 +138,26 @@ def _wrap_later_handlers() -> None:
     functions = vars(signal)["_signal"] = SimpleNamespace(**vars(_signal))
     functions.signal = lambda number, handler: _unwrapped(_signal.signal(number, _wrapped(handler)))
     functions.getsignal = lambda number: _unwrapped(_signal.getsignal(number))
-    os.register_at_fork(after_in_child=lambda: vars(_held).update(vars(_Held(holds=_held.holds))))
+    os.register_at_fork(after_in_child=_start_afresh)
+    loop: Any = asyncio.SelectorEventLoop
+    loop._handle_signal = _awaiting_collectives_first(loop._handle_signal)
+
+
+def _start_afresh() -> None:
+    """Only the thread that has forked lives on, so no other's holds will ever end."""
+    holds = _held.holds if _held.thread == threading.get_ident() else 0
+    vars(_held).update(vars(_Held(holds=holds, thread=threading.get_ident())))
+
+
+def _awaiting_collectives_first(original: Callable[[Any, int], None]) -> Callable[[Any, int], None]:
+    """An event loop runs its handlers long after the signal, when its tasks may have begun further collectives."""
+
+    def handle_signal(loop: Any, number: int) -> None:
+        if number in loop._signal_handlers:
+            loop.call_soon(_await_collectives)
+        original(loop, number)
+
+    return handle_signal
 
 
 def install() -> None:

@@ -15,7 +15,7 @@ import torch
 from torch._C._distributed_c10d import _resolve_process_group
 from torch.distributed import DistBackendError
 
-from . import callbacks, exiting, extension, failed_calls, held_signals, interrupts, network, objects, shims
+from . import callbacks, exiting, extension, failed_calls, held_signals, interrupts, network, objects, shims, untraced
 from .keys import Keys
 from .lookup import native_group
 from .options import Options
@@ -95,6 +95,7 @@ def _load() -> Any:
     objects.install()
     failed_calls.install()
     shims.install()
+    untraced.install()
     return native
 
 

@@ -6,6 +6,7 @@ import signal
 import sys
 import tempfile
 import threading
+import time
 
 import pytest
 import ranks
@@ -49,8 +50,8 @@ def clip_in_some_steps(waits):
             return gradients
 
         work = dist.all_reduce(bucket.buffer(), async_op=True)
-        if rank != 0:
-            work.wait()
+        while rank != 0 and not work.get_future().done():
+            time.sleep(0.001)
         future = work.get_future().then(clip)
         if waits:
             ways = {"future": future.wait, "work": work.wait, "all": torch.futures.collect_all([future]).wait}
@@ -218,4 +219,138 @@ def compile_the_step():
 
 
 def test_a_compiled_step_may_call_backward():
-    assert not any("_thread.get_ident" in output for output in ranks.run(compile_the_step, 2))
+    assert not any("_thread.get_ident" in output or "taketurns" in output for output in ranks.run(compile_the_step, 2))
+
+
+def share_a_workspace(way):
+    start()
+    workspace, ready = torch.empty(6 * 97 * 96), torch.futures.Future()
+    ready.set_result(None)
+
+    def hook(_, bucket):
+        def copy_out(_):
+            time.sleep(0.02)
+            if way != "polled":
+                dist.all_reduce(total, dist.ReduceOp.MAX)
+            return bucket.buffer().copy_(total)
+
+        total = workspace[: bucket.buffer().numel()].copy_(bucket.buffer())
+        future = (work := dist.all_reduce(total, async_op=True)).get_future()
+        while not future.done():
+            time.sleep(0.001)
+        if way != "polled":
+            (future if way == "future" else work).wait()
+        result = (ready if way == "own" else future).then(lambda _: None).then(copy_out)
+        assert result.done()
+        return result
+
+    model = model_with(hook)
+    for _ in range(3):
+        backward(model)
+        check_gradients(model)
+
+
+@pytest.mark.parametrize("way", ["own", "work", "future", "polled"])
+def test_the_callback_of_a_done_future_runs_at_once(way):
+    ranks.run(share_a_workspace, 2, way)
+
+
+def clipping(group, then=lambda: None):
+    def clip(future):
+        dist.all_reduce(norm := future.value()[0].norm(), group=group)
+        then()
+        return future.value()[0] / norm
+
+    return clip
+
+
+def limit_the_buckets_in_flight(way):
+    rank, room, works, futures = start(), threading.Semaphore(1 if way == "semaphore" else 100), [], []
+    signal.alarm(120)
+
+    def hook(_, bucket):
+        room.acquire()
+        while way == "done" and futures and not futures[-1].done():
+            time.sleep(0.001)
+        if way == "counting":
+            time.sleep(0.1 * rank)
+            works[:] = [work for work in works if not work.is_completed()]
+        works.append(dist.all_reduce(bucket.buffer(), async_op=True))
+        futures.append(works[-1].get_future().then(clipping(None, room.release)))
+        return futures[-1]
+
+    model = model_with(hook)
+    for _ in range(12):
+        backward(model)
+        check_gradients(model)
+
+
+@pytest.mark.parametrize("way", ["semaphore", "done", "counting"])
+def test_a_hook_may_watch_its_callbacks_by_other_means_than_wait(way):
+    ranks.run(limit_the_buckets_in_flight, 2, way)
+
+
+def finish_all_buckets_at_the_last():
+    start()
+    signal.alarm(120)
+    held = []
+
+    def hook(state, bucket):
+        held.append((powerSGD_hook.powerSGD_hook(state, bucket).wait(), own := torch.futures.Future()))
+        while held and bucket.is_last():
+            gradients, future = held.pop()
+            future.set_result(gradients)
+        return own
+
+    model = model_with(hook, powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2))
+    for _ in range(4):
+        backward(model)
+        check_gradients(model)
+
+
+def test_a_hook_with_powersgd_may_complete_a_future_at_a_later_bucket():
+    ranks.run(finish_all_buckets_at_the_last, 2)
+
+
+def train_two_models(shares_groups):
+    """With shared groups the order must hold although rank 1 is late. With their own, it may differ."""
+    rank = start()
+
+    def make_model():
+        group, side = (None if shares_groups else dist.new_group() for _ in range(2))
+
+        def hook(_, bucket):
+            return dist.all_reduce(bucket.buffer(), group=group, async_op=True).get_future().then(clipping(side))
+
+        return model_with(hook, process_group=group, find_unused_parameters=True)
+
+    models = [make_model(), make_model()]
+    for step in range(3):
+        loss = sum(model(torch.randn(8, 96)).sum() for model in models[:: 1 if shares_groups or rank else -1])
+        time.sleep(5 if shares_groups and rank and step == 0 else 0)
+        loss.backward()
+        for model in models:
+            check_gradients(model)
+
+
+@pytest.mark.parametrize("shares_groups", [False, True])
+def test_two_models_may_share_a_backward_pass(shares_groups):
+    ranks.run(train_two_models, 2, shares_groups)
+
+
+def raise_between_buckets():
+    start()
+    has_run = threading.Event()
+
+    def hook(_, bucket):
+        if bucket.index() > 0:
+            raise MemoryError
+        return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(clipping(None, has_run.set))
+
+    with pytest.raises((MemoryError, RuntimeError)):
+        backward(model_with(hook, find_unused_parameters=True))
+    assert has_run.wait(60)
+
+
+def test_callbacks_run_although_the_backward_pass_has_raised():
+    ranks.run(raise_between_buckets, 2)

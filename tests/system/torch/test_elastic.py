@@ -281,3 +281,15 @@ def change_during_a_sparse_sum():
 
 def test_a_sparse_sum_ends_before_a_change():
     ranks.run(change_during_a_sparse_sum, 2)
+
+
+def compile_with_a_cache_on_disk():
+    dist.init_process_group("taketurns")
+    total_of = torch.compile(lambda part: part.full_tensor())
+    for _ in range(2):
+        assert total_of(DTensor.from_local(torch.ones(1), init_device_mesh("cpu", (2,)), [Partial()])) == 2
+        elastic.shrink()
+
+
+def test_no_code_from_the_compilers_cache_names_an_earlier_generation(tmp_path):
+    ranks.run(compile_with_a_cache_on_disk, 2, TORCHINDUCTOR_CACHE_DIR=str(tmp_path), TORCHINDUCTOR_COMPILE_THREADS="1")

@@ -133,3 +133,29 @@ def read_statistics():
 
 def test_the_hints_and_statistics_can_be_called():
     ranks.run(read_statistics, 1)
+
+
+def pause_between_two_steps():
+    dist.init_process_group("taketurns")
+    dist.all_gather_object(processes := [None] * 3, os.getpid())
+    network = nn.Linear(4, 1)
+    names = {"dist": dist, "DistributedDataParallel": nn.parallel.DistributedDataParallel, "network": network}
+    names |= {"model": None, "optimizer": optimizer_for(network), "loss_function": nn.functional.mse_loss}
+    names["inputs"], names["targets"] = batch(0, 0)
+    ranks.tell(dist.get_rank())
+    if dist.get_rank() == 0:
+        ranks.hear(2)
+        os.kill(processes[2], signal.SIGSTOP)
+        with pytest.raises(RuntimeError, match="rank 2"):
+            dist.recv(torch.ones(1), 2)
+        os.kill(processes[2], signal.SIGCONT)
+        time.sleep(5)
+        ranks.tell("mended")
+    ranks.hear("mended")
+    for _ in range(2):
+        exec(snippets("shrinking.md")[0], names)
+    assert names["step_counts"] and dist.get_world_size() == 3
+
+
+def test_the_recipe_goes_on_with_all_ranks_after_a_pause_that_has_ended():
+    ranks.run(pause_between_two_steps, 3, TAKETURNS_SILENCE="8s")

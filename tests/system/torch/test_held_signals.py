@@ -1,6 +1,7 @@
 """A handler waits for the main thread's asynchronous collectives, but never for ever."""
 
 import asyncio
+import multiprocessing
 import os
 import signal
 import threading
@@ -127,6 +128,50 @@ def receive_during_a_handler(then):
 @pytest.mark.parametrize("then", ["waits", "waits within", "watches the tensor"])
 def test_a_posted_receive_leaves_its_tensor_alone_during_a_handler(then):
     ranks.run(receive_during_a_handler, 2, then)
+
+
+def fork_from_a_thread_during_a_hold():
+    start()
+    signal.signal(signal.SIGUSR1, lambda *_: os._exit(7))
+    child = multiprocessing.get_context("fork").Process(target=signal.raise_signal, args=[signal.SIGUSR1])
+
+    class Forking:
+        def __reduce__(self):
+            (thread := threading.Thread(target=child.start)).start()
+            thread.join()
+            return int, ()
+
+    dist.all_gather_object([None, None], Forking())
+    child.join()
+    assert child.exitcode == 7
+
+
+def test_a_child_that_another_thread_forks_during_a_call_runs_its_handlers():
+    ranks.run(fork_from_a_thread_during_a_hold, 2)
+
+
+def signal_an_event_loop():
+    held_signals._MAX_STALL = ranks.PATIENCE
+    rank, _ = start()
+    weights = torch.ones(1)
+
+    async def main():
+        loop = asyncio.get_running_loop()
+        seen = loop.create_future()
+        loop.add_signal_handler(signal.SIGUSR1, lambda: seen.set_result(weights.item()))
+        signal.raise_signal(signal.SIGUSR1)
+        dist.all_reduce(weights, async_op=True)
+        tell("called")
+        assert await seen == 2
+
+    if rank == 1:
+        hear("called")
+        time.sleep(1)
+    asyncio.run(main())
+
+
+def test_an_event_loops_handler_waits_for_a_sum_that_began_after_the_signal():
+    ranks.run(signal_an_event_loop, 2)
 
 
 def signal_a_change():

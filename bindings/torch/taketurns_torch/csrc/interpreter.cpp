@@ -84,11 +84,12 @@ void call_before_collectives(pybind11::object function) {
   Py_XDECREF(std::exchange(before_collectives, function.is_none() ? nullptr : function.release().ptr()));
 }
 
-void before_a_collective() {
+void before_a_collective(const std::string& group) {
   if (before_collectives == nullptr || interpreter_has_ended()) return;
   const pybind11::gil_scoped_acquire gil;
   const auto function = pybind11::reinterpret_borrow<pybind11::object>(before_collectives);  // It may replace itself.
-  if (!pybind11::reinterpret_steal<pybind11::object>(PyObject_CallNoArgs(function.ptr()))) throw_raised();
+  if (!pybind11::reinterpret_steal<pybind11::object>(PyObject_CallFunction(function.ptr(), "s", group.c_str())))
+    throw_raised();
 }
 
 bool wait_interruptibly(const Awaited& awaited, Duration limit) {

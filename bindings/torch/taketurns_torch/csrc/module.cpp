@@ -136,6 +136,11 @@ std::tuple<uint64_t, std::vector<int>> generation_of(SharedGroup& shared) {
 
 int newcomers_waiting(SharedGroup& shared) { return read_group(shared, std::mem_fn(&Group::newcomers_waiting)); }
 
+bool has_failed_by_silence(SharedGroup& shared) {
+  const std::optional<Error> error = read_group(shared, std::mem_fn(&Group::error));
+  return error && error->code() == ErrorCode::peer_silent;
+}
+
 bool is_busy(const SharedGroup& shared) { return !std::ranges::all_of(shared.unfinished(), &Task::has_ended); }
 
 /// Throws as a send or receive of this tensor would. A subclass may pass another tensor on.
@@ -192,6 +197,8 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       .def("is_busy", is_busy, without_gil)
       .def("leave", leave, without_gil)
       .def("abort", &SharedGroup::abort, without_gil)
+      .def("has_deaths", &SharedGroup::has_deaths, without_gil)
+      .def("has_failed_by_silence", has_failed_by_silence, without_gil)
       .def("change_among", &SharedGroup::change_among, without_gil)
       .def("loss_among", &SharedGroup::loss_among, without_gil)
       .def(

@@ -1,0 +1,204 @@
+"""Runs the callbacks of one model's hook in order, and lets them communicate only where every rank does."""
+
+from __future__ import annotations
+
+import collections
+import functools
+import queue
+import sys
+import threading
+import time
+import traceback
+import weakref
+from collections.abc import Callable
+from types import CodeType
+from typing import Any
+
+import torch
+
+from . import extension, held_signals, interrupts
+
+_Place = tuple[tuple[CodeType, int], ...]
+_SLICE = 0.05  # Seconds. A Ctrl-C that the kernel gives to another thread does not end a wait for a lock.
+_SHORT_SLICE = 0.001
+_STALLED_SLICES = 60  # A thread that stands still for so long is taken to be waiting for a callback.
+_WEIGHT_OF_A_BUSY_SLICE = 0.05  # It may be spinning, but is more likely to be computing.
+_FRAMES_OF_A_PLACE = 4
+
+
+class RunningHook:
+    """One call of a hook, which may be waiting for a callback by a lock, a queue or a loop."""
+
+    def __init__(self) -> None:
+        self._thread = threading.get_ident()
+        self._clock = time.pthread_getcpuclockid(self._thread)
+        self._cpu_time = time.thread_time()
+        self.idle_slices = 0.0
+        self.places: set[_Place] = set()
+
+    def look(self, slices: float) -> _Place | None:
+        """Call it from another thread, after so many slices. None means that it is in PyTorch, or has ended."""
+        frame = sys._current_frames().get(self._thread)
+        if frame is None or frame.f_globals.get("__name__", "").startswith(("torch.", f"{__package__}.")):
+            return None
+        earlier, self._cpu_time = self._cpu_time, time.clock_gettime(self._clock)
+        self.idle_slices += slices * (_WEIGHT_OF_A_BUSY_SLICE if self._cpu_time - earlier > slices * _SLICE / 4 else 1)
+        place = tuple((each.f_code, line) for each, line in traceback.walk_stack(frame))[:_FRAMES_OF_A_PLACE]
+        if self.idle_slices > _STALLED_SLICES / 2:
+            self.places.add(place)
+        return place
+
+
+class Turn:
+    """One callback's place in a Sequence."""
+
+    def __init__(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...]) -> None:
+        self.action = action
+        self._works = works
+        self.may_communicate = threading.Event()
+        self.has_stopped = threading.Event()  # At its end, or before a collective.
+        self.until_ended = threading.Lock()
+        self.until_ended.acquire()
+
+    @property
+    def has_ended(self) -> bool:
+        return not hasattr(self, "action")
+
+    def follows(self, work: Any) -> bool:
+        return any(each() is work for each in self._works)
+
+    def run(self, before_a_collective: Callable[[Turn, str], None]) -> None:
+        native = extension.load()
+        native.call_before_collectives(functools.partial(before_a_collective, self))
+        try:
+            self.action()
+        finally:
+            native.call_before_collectives(None)
+            del self.action  # It holds tensors, and may hold the model.
+            self.has_stopped.set()
+            self.until_ended.release()
+
+
+class _Trainer:
+    """A thread that runs hooks."""
+
+    def __init__(self) -> None:
+        self.sequences: weakref.WeakSet[Sequence] = weakref.WeakSet()  # Those to which it has added.
+        self.ending: Sequence | None = None  # The one that it waits for at the end of backward().
+
+
+class Sequence:
+    """The callbacks of one model's hook, in the order of their attachment."""
+
+    def __init__(self) -> None:
+        self.turns: collections.deque[Turn] = collections.deque()  # Those that nobody has waited for.
+        self.running_hook: RunningHook | None = None
+        self._trainer = _Trainer()
+        self._groups: frozenset[str] = frozenset()  # Those that the callbacks have used.
+        self._places_of_waits: set[_Place] = set()
+        self._patience_with_other_models = _STALLED_SLICES
+
+    @functools.cached_property
+    def _queue(self) -> queue.SimpleQueue[Callable[[], None] | None]:
+        turns: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        threading.Thread(target=_serve, args=(turns,), name="taketurns-hooks", daemon=True).start()
+        weakref.finalize(self, turns.put, None).atexit = False
+        return turns
+
+    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = (), is_due: bool = False) -> Turn:
+        """One that `is_due` runs before this returns, as far as it can without any turn's communicating."""
+        is_next = not self.turns or self.turns[-1].has_ended
+        self._trainer = _this_thread.trainer
+        self._trainer.sequences.add(self)
+        self.turns.append(turn := Turn(action, works))
+        self._queue.put(functools.partial(turn.run, self._await_permission))
+        while is_due and is_next and not turn.has_stopped.wait(_SLICE):
+            pass
+        return turn
+
+    def finish(self, is_needed: Callable[[Turn], bool] = lambda _: True) -> None:
+        """Returns once the turns that are needed, and all before them, have ended."""
+        count = max((index + 1 for index, turn in enumerate(self.turns) if is_needed(turn)), default=0)
+        if not (due := [self.turns.popleft() for _ in range(count)]):
+            return
+        with held_signals.hold():
+            for turn in due:
+                turn.may_communicate.set()
+            try:
+                while not due[-1].until_ended.acquire(timeout=_SLICE):
+                    pass
+            except KeyboardInterrupt:
+                interrupts.abort_busy_groups()
+                raise
+
+    def end_pass(self) -> None:
+        try:
+            self._trainer.ending = self
+            self.finish()
+        finally:
+            self._trainer.ending = None
+
+    def _await_permission(self, turn: Turn, group: str) -> None:
+        """A wrong guess here cannot mix data up, since the collectives have labels."""
+        self._groups |= {group}
+        turn.has_stopped.set()
+        behind_another = 0.0
+        while not turn.may_communicate.wait(step := self._step()):
+            behind_another = behind_another + step / _SLICE if self._may_pass_another_model() else 0.0
+            if behind_another > self._patience_with_other_models:  # Other ranks may end their passes in another order.
+                self._patience_with_other_models = 0
+                turn.may_communicate.set()
+            elif self._is_hook_waiting(step / _SLICE):
+                turn.may_communicate.set()
+
+    def _step(self) -> float:
+        return _SHORT_SLICE if self._places_of_waits or not self._patience_with_other_models else _SLICE
+
+    def _may_pass_another_model(self) -> bool:
+        if (ending := self._trainer.ending) is None or ending is self or not ending._groups:
+            return False
+        return all(other is self or self._groups.isdisjoint(other._groups) for other in list(self._trainer.sequences))
+
+    def _is_hook_waiting(self, slices: float) -> bool:
+        if (hook := self.running_hook) is None:
+            return False
+        place = hook.look(slices)
+        if hook.idle_slices >= _STALLED_SLICES:
+            self._places_of_waits |= hook.places
+            hook.idle_slices = 0
+        return place in self._places_of_waits
+
+
+class _ThreadState(threading.local):
+    def __init__(self) -> None:
+        self.trainer = _Trainer()
+        self.runs_turns = False
+
+
+_this_thread = _ThreadState()
+
+
+def _serve(turns: queue.SimpleQueue[Callable[[], None] | None]) -> None:
+    extension.load().become_helper()
+    torch.set_grad_enabled(False)  # As in a hook.
+    _this_thread.runs_turns = True
+    while run := turns.get():
+        run()
+        del run  # It holds the sequence, whose end stops this thread.
+
+
+def is_in_a_turn() -> bool:
+    return _this_thread.runs_turns
+
+
+def finish(is_needed: Callable[[Turn], bool]) -> None:
+    """Call it before a wait. Only the waits of the hooks' own thread have the same place on every rank."""
+    for sequence in list(_this_thread.trainer.sequences):
+        sequence.finish(is_needed)
+
+
+def release_all() -> None:
+    """For a backward pass that has raised. Other ranks may never make the callbacks' calls, so this does not wait."""
+    for sequence in list(_this_thread.trainer.sequences):
+        for turn in sequence.turns:
+            turn.may_communicate.set()
