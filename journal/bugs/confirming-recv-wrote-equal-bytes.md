@@ -7,7 +7,7 @@ The tester of the operator's tools.
 ## How it showed
 
 An edit between the comparison and the write was undone, and both ends exited 0 (`transfer/confirming-recv-undoes-an-edit`). In a shared folder, where the output is the
-source, both ends failed (`transfer/output-that-is-the-source-fails-its-send`). Release 0.4 had neither fault.
+source, both ends failed (`transfer/output-that-is-the-source-fails-its-send`). A disk error during such a write spoiled a whole, sparse output (`transfer/confirming-recv-spoils-a-sparse-output`). Release 0.4 had none of these faults.
 
 ## Cause
 
@@ -19,7 +19,7 @@ Without a claim, `recv` reads those bytes past the cache, and writes them only i
 
 ## Test
 
-Both scripts. Those about disk errors pass unchanged.
+All three scripts. Those about disk errors pass unchanged.
 
 ## Cost
 
