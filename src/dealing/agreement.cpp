@@ -33,6 +33,15 @@ std::vector<uint16_t> read_offer(std::span<const std::byte> message) {
   return ports;
 }
 
+Payload Recall::write(uint64_t from) { return Payload::copy_of(std::as_bytes(std::span(&from, 1))); }
+
+std::optional<Recall> Recall::read(const Message& message) {
+  Recall recall{.end = message.end.messages};
+  if (message.payload.bytes.size() != sizeof recall.from) return std::nullopt;
+  std::memcpy(&recall.from, message.payload.bytes.data(), sizeof recall.from);
+  return recall;
+}
+
 bool StripeStatus::follow(const Stream& stream) {
   if (stream.state() == state) return false;
   state = stream.state();

@@ -1,6 +1,7 @@
 // What the two ends of a dealt stream must work out alike. See Dealer.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "taketurns/stream.h"
@@ -49,6 +50,20 @@ inline constexpr size_t kMaxStripes = 64;
 Payload write_offer(const std::vector<uint16_t>& ports);
 /// Returns no ports if the message is malformed.
 std::vector<uint16_t> read_offer(std::span<const std::byte> message);
+
+/// The sender's message that ends the dealing. The first stream then repeats every message from the number that this
+/// gives, and the receiver drops those that it has had. Their source may have been overwritten since.
+struct Recall {
+  static Payload write(uint64_t from);
+  /// Returns nothing if the message is malformed.
+  static std::optional<Recall> read(const Message& message);
+
+  /// Turns a cursor of the first stream into one of the dealt stream.
+  Cursor translate(const Cursor& first) const { return {from + std::max(first.messages, end) - end}; }
+
+  uint64_t from = 0;
+  uint64_t end = 0;  ///< The first stream's count of messages, with this one.
+};
 
 /// What the home knows of a stripe's state.
 struct StripeStatus {

@@ -16,8 +16,12 @@ namespace taketurns {
 /// Later messages follow a Rotation. If any step fails, as behind a firewall, they stay on the first stream, and the
 /// ends try again later.
 ///
+/// If a stripe stalls later, the sender tests the first stream with another empty message. If that is acknowledged and
+/// the stripe stays stalled, it closes all stripes and sends a Recall. The ends then try again as above.
+///
 /// Only the home's thread uses the dealer and its streams, and it must outlive them. They are ephemeral and have no
-/// end. No message may be empty, and each needs a posted buffer of its own size before it is received.
+/// end. No message may be empty, and each needs a posted buffer of its own size before it is received. The
+/// receiver's window must not be zero.
 class Dealer {
  public:
   Dealer(Transport& home, ShardSet& shards) : home_(home), shards_(shards), posts_(home, shards) {}

@@ -38,7 +38,10 @@ DealtReceiver::DealtReceiver(Dealer& dealer, std::function<std::optional<Address
       on_change_(std::exchange(options.on_change, nullptr)),
       options_(options),
       attempts_(name) {
-  options.on_change = on_change_;
+  options.on_change = [this] {
+    follow_first();
+    if (const auto callback = on_change_) callback();  // It may destroy this.
+  };
   first_ = dealer.home_.open_receiver(std::move(name), std::move(options));
 }
 
@@ -54,6 +57,11 @@ const StripeStatus* DealtReceiver::worst_stripe() const {
   return &std::ranges::max_element(stripes_, {}, [](const Stripe& stripe) { return stripe.status.state; })->status;
 }
 
+Cursor DealtReceiver::committed() const {
+  if (is_dealing()) return {*first_dealt_ + committed_};
+  return recall_ ? Cursor{committed_since_recall_} : first_->committed();
+}
+
 void DealtReceiver::abort(std::string_view reason) {
   first_->abort(reason);
   if (offer_) offer_->abort(reason);
@@ -65,7 +73,11 @@ void DealtReceiver::abort(std::string_view reason) {
 }
 
 void DealtReceiver::post(std::span<std::byte> buffer) {
-  is_dealing() ? post_to_stripe(buffer) : first_->post(buffer);
+  if (is_dealing()) {
+    post_to_stripe(buffer);
+  } else if (repeats_ == 0) {
+    first_->post(buffer);
+  }
   buffers_.push_back(buffer);
 }
 
@@ -81,22 +93,65 @@ void DealtReceiver::post_to_stripe(std::span<std::byte> buffer) {
 }
 
 bool DealtReceiver::has_message() const {
-  if (!is_dealing()) return first_->has_message();
+  if (!is_dealing()) return repeats_ == 0 && first_->has_message();
   return !buffers_.empty() && !uncommitted_[received_ - committed_]->arrived.empty();
+}
+
+void DealtReceiver::follow_first() {
+  while ((is_dealing() || repeats_ > 0) && first_->state() != StreamState::failed && first_->has_message()) {
+    if (is_dealing()) {
+      const Message message = first_->receive().value();
+      first_->commit(message.end);
+      if (!message.payload.bytes.empty()) on_recall(message);
+    } else {
+      receive_first();
+      commit_first(committed_since_recall_);
+      --repeats_;
+    }
+    if (is_dealing() || repeats_ > 0 || first_->state() == StreamState::failed) continue;
+    for (const std::span<std::byte> buffer : buffers_) first_->post(buffer);
+  }
+}
+
+void DealtReceiver::on_recall(const Message& message) {
+  const std::optional<Recall> recall = Recall::read(message);
+  if (!recall || recall->from > committed().messages) return first_->abort("the sender's recall is malformed");
+  recall_ = recall;
+  committed_since_recall_ = committed().messages;
+  repeats_ = *first_dealt_ + received_ - recall->from;
+  first_dealt_.reset();
+  --dealer_.dealing_receivers_;
+  received_ = committed_ = 0;
+  rotation_ = {};
+  uncommitted_.clear();
+  give_up_attempt();
+}
+
+std::optional<Message> DealtReceiver::receive_first() {
+  std::optional<Message> message = first_->receive();
+  if (!message) return message;
+  if (message->payload.bytes.empty()) {
+    start_dealing(message->end);
+    return std::nullopt;
+  }
+  delivered_by_first_ = message->end.bytes;
+  if (recall_) message->end = recall_->translate(uncommitted_of_first_.emplace_back(message->end));
+  follow_attempt();
+  return message;
+}
+
+void DealtReceiver::commit_first(uint64_t messages) {
+  committed_since_recall_ = std::max(committed_since_recall_, messages);
+  std::deque<Cursor>& ends = uncommitted_of_first_;
+  for (; !ends.empty() && recall_->translate(ends.front()).messages <= messages; ends.pop_front())
+    first_->commit(ends.front());
 }
 
 std::optional<Message> DealtReceiver::receive() {
   if (!is_dealing()) {
-    std::optional<Message> message = first_->receive();
-    if (!message) return message;
-    assert(!buffers_.empty());
-    if (message->payload.bytes.empty()) {
-      start_dealing(message->end);
-      return std::nullopt;
-    }
-    buffers_.pop_front();
-    delivered_by_first_ = message->end.bytes;
-    follow_attempt();
+    std::optional<Message> message = repeats_ == 0 ? receive_first() : std::nullopt;
+    assert(!message || !buffers_.empty());
+    if (message) buffers_.pop_front();
     return message;
   }
   if (!has_message()) return std::nullopt;
@@ -109,7 +164,7 @@ std::optional<Message> DealtReceiver::receive() {
 
 // A caller that expects nothing more may end its process, so the last commits must have been sent when this returns.
 void DealtReceiver::commit(const Cursor& end) {
-  if (!is_dealing() || end.messages <= *first_dealt_) return first_->commit(end);
+  if (!is_dealing() || end.messages <= *first_dealt_) return recall_ ? commit_first(end.messages) : first_->commit(end);
   for (; *first_dealt_ + committed_ < end.messages; ++committed_, uncommitted_.pop_front()) {
     Stripe& stripe = *uncommitted_.front();
     stripe.may_owe_commit = true;
@@ -163,7 +218,9 @@ void DealtReceiver::open_stripe(int shard) {
       End& end = there.value;
       if (!end.follow()) return;
       there.tell_home([this, stripe, status = end.status, sizes = std::exchange(end.untold, {})] {
-        stripe->status = status;
+        // A sender also closes its stripes for a recall. If it aborts, the first stream says so.
+        if (status.state != StreamState::failed || status.trouble->error->code() != ErrorCode::aborted)
+          stripe->status = status;
         stripe->arrived.insert(stripe->arrived.end(), sizes.begin(), sizes.end());
         if (const auto callback = on_change_; callback && is_dealing()) callback();  // It may destroy this.
       });
@@ -178,14 +235,16 @@ void DealtReceiver::give_up_attempt() {
   offer_.reset();
 }
 
-// The empty message has written nothing into the buffer that it took, and no other follows it.
+// The empty message has written nothing into the buffer that it took, and only empty ones follow it.
 void DealtReceiver::start_dealing(const Cursor& end_of_first) {
   if (stripes_.empty()) return first_->abort("the sender has moved to stripes that the receiver does not have");
   first_->withdraw();
   first_->commit(end_of_first);
-  first_dealt_ = end_of_first.messages - 1;
+  uncommitted_of_first_.clear();
+  first_dealt_ = (recall_ ? recall_->translate(end_of_first) : end_of_first).messages - 1;
   ++dealer_.dealing_receivers_;
   for (const std::span<std::byte> buffer : buffers_) post_to_stripe(buffer);
+  follow_first();
 }
 
 }  // namespace taketurns

@@ -25,7 +25,7 @@ class DealtReceiver final : public ReceiveStream {
   bool has_message() const override;
   std::optional<Message> receive() override;
   void commit(const Cursor& end) override;
-  Cursor committed() const override { return is_dealing() ? Cursor{*first_dealt_ + committed_} : first_->committed(); }
+  Cursor committed() const override;
 
  private:
   struct End {
@@ -52,6 +52,11 @@ class DealtReceiver final : public ReceiveStream {
   };
 
   bool is_dealing() const { return first_dealt_.has_value(); }
+  /// Takes the first stream's messages that are not for the application.
+  void follow_first();
+  std::optional<Message> receive_first();
+  void commit_first(uint64_t messages);
+  void on_recall(const Message& message);
   void follow_attempt();
   void offer_stripes();
   void open_stripe(int shard);
@@ -72,6 +77,10 @@ class DealtReceiver final : public ReceiveStream {
   std::optional<uint64_t> first_dealt_;  // The number of the first message that took a stripe.
   uint64_t received_ = 0;                // These two count from there.
   uint64_t committed_ = 0;
+  std::optional<Recall> recall_;         // The latest.
+  uint64_t repeats_ = 0;                 // How many messages that were received from stripes have yet to come again.
+  uint64_t committed_since_recall_ = 0;  // It counts from the stream's start.
+  std::deque<Cursor> uncommitted_of_first_;  // They are kept only after a recall.
   std::unique_ptr<ReceiveStream> first_;
   std::unique_ptr<SendStream> offer_;
   std::optional<DeadlineTimer> patience_;

@@ -9,6 +9,10 @@ namespace {
 // Each report wakes the home. So one waits for up to this long while it would cover under a quarter of what is queued.
 constexpr Duration kMaxReportDelay = std::chrono::milliseconds(1);
 constexpr uint64_t kReportsPerQueue = 4;
+// After a cut or a pause of the whole peer, the stripes get this long to follow the first stream.
+constexpr Duration kTimeToRecover = std::chrono::milliseconds(300);
+// Stripes can open over a path that then drops their data, and each such attempt costs a stall.
+constexpr Duration kPauseAfterRecall = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -44,7 +48,7 @@ const StripeStatus* DealtSender::worst_stripe() const {
 }
 
 Cursor DealtSender::acknowledged() const {
-  const Cursor first = first_->acknowledged();
+  const Cursor first = translate(first_->acknowledged());
   return is_dealing() && first.messages >= *first_dealt_ ? Cursor{*first_dealt_ + dealt_ - unacknowledged_.size()}
                                                          : first;
 }
@@ -67,10 +71,10 @@ void DealtSender::send(Payload message) {
   if (!is_dealing()) {
     if (!stripes_are_open()) return first_->send(std::move(message));
     first_->send({});
-    first_dealt_ = first_->queued().messages - 1;
+    first_dealt_ = queued().messages - 1;
   }
   Stripe& stripe = stripes_[rotation_.stripe_for(message.bytes.size(), stripes_.size())];
-  unacknowledged_.push_back({stripe, stripe.sent++, std::move(message.owner)});
+  unacknowledged_.push_back({&stripe, stripe.sent++, {message.bytes, std::move(message.owner)}});
   ++dealt_;
   stripe.end.post([bytes = message.bytes, split = split_](auto& there, Transport&) {
     SendStream& stream = *there.value.stream;
@@ -81,8 +85,41 @@ void DealtSender::send(Payload message) {
 }
 
 void DealtSender::on_first_change() {
-  follow_attempt();
+  is_dealing() ? follow_stall() : follow_attempt();
   if (const auto callback = on_change_) callback();  // It may destroy this.
+}
+
+bool DealtSender::has_stalled_stripe() const {
+  return worst_stripe()->state == StreamState::stalled && first_->state() != StreamState::failed;
+}
+
+void DealtSender::follow_stall() {
+  if (home_path_ == HomePath::untested && has_stalled_stripe()) {
+    first_->send({});
+    home_path_ = HomePath::in_test;
+  } else if (home_path_ == HomePath::in_test && first_->acknowledged().messages == first_->queued().messages) {
+    home_path_ = HomePath::works;
+    patience_.emplace(dealer_.home_, [this] {
+      home_path_ = HomePath::untested;
+      if (!has_stalled_stripe()) return;
+      recall();
+      on_first_change();
+    });
+    patience_->fire_by(dealer_.home_.awake() + kTimeToRecover);
+  }
+}
+
+// The receiver has acknowledged the test, so it has no buffer posted on the first stream that these could land in.
+void DealtSender::recall() {
+  const uint64_t from = acknowledged().messages;
+  give_up_attempt();
+  first_dealt_.reset();
+  dealt_ = 0;
+  rotation_ = {};
+  attempts_from_ = dealer_.home_.now() + kPauseAfterRecall;
+  recall_ = {from, first_->queued().messages + 1};
+  first_->send(Recall::write(from));
+  for (Unacknowledged& each : std::exchange(unacknowledged_, {})) first_->send(std::move(each.message));
 }
 
 void DealtSender::follow_attempt() {
@@ -98,7 +135,7 @@ void DealtSender::follow_attempt() {
   if (!is_due) return;
   give_up_attempt();
   attempts_.begin();
-  if (!dealer_.shards_.is_fast()) return;
+  if (!dealer_.shards_.is_fast() || dealer_.home_.now() < attempts_from_) return;
   ReceiverOptions options{options_};
   options.on_change = [this] { follow_attempt(); };
   options.max_message = Bytes(kMaxStripes * sizeof(uint16_t));
@@ -143,8 +180,9 @@ void DealtSender::open_stripe(int shard, const Peer& peer) {
 void DealtSender::on_report(Stripe& stripe, const Report& report) {
   stripe.known = report;
   if (!is_dealing()) return;
-  const auto is_acknowledged = [](const Unacknowledged& each) { return each.number < each.stripe.known.acknowledged; };
+  const auto is_acknowledged = [](const Unacknowledged& each) { return each.number < each.stripe->known.acknowledged; };
   while (!unacknowledged_.empty() && is_acknowledged(unacknowledged_.front())) unacknowledged_.pop_front();
+  follow_stall();
   if (const auto callback = on_change_) callback();
 }
 

@@ -20,7 +20,7 @@ class DealtSender final : public SendStream {
   void abort(std::string_view reason) override;
   void send(Payload message) override;
   void set_split(FlowSplit split) override;
-  Cursor queued() const override { return is_dealing() ? Cursor{*first_dealt_ + dealt_} : first_->queued(); }
+  Cursor queued() const override { return is_dealing() ? Cursor{*first_dealt_ + dealt_} : translate(first_->queued()); }
   std::optional<Address> misdirection() const override { return first_->misdirection(); }
   std::optional<Cursor> seek_request() const override { return std::nullopt; }
   void seek(const Cursor& place) override { first_->seek(place); }
@@ -44,13 +44,20 @@ class DealtSender final : public SendStream {
     uint64_t sent = 0;
   };
   struct Unacknowledged {
-    const Stripe& stripe;
-    uint64_t number;                    // Within the stripe.
-    std::shared_ptr<const void> owner;  // Only the home may release it.
+    const Stripe* stripe;
+    uint64_t number;  // Within the stripe.
+    Payload message;  // Only the home may release it.
   };
 
+  /// What an empty message on the first stream has shown since a stripe stalled.
+  enum class HomePath : uint8_t { untested, in_test, works };
+
   bool is_dealing() const { return first_dealt_.has_value(); }
+  Cursor translate(const Cursor& first) const { return recall_ ? recall_->translate(first) : first; }
   void on_first_change();
+  bool has_stalled_stripe() const;
+  void follow_stall();
+  void recall();
   void follow_attempt();
   void open_stripes(const std::vector<uint16_t>& ports);
   void open_stripe(int shard, const Peer& peer);
@@ -64,10 +71,13 @@ class DealtSender final : public SendStream {
   const std::function<void()> on_change_;
   SenderOptions options_;
   Attempts attempts_;
+  Time attempts_from_ = Time::min();
   FlowSplit split_;
   std::optional<uint64_t> first_dealt_;  // The number of the first message that took a stripe.
   uint64_t dealt_ = 0;
   Rotation rotation_;
+  HomePath home_path_ = HomePath::untested;
+  std::optional<Recall> recall_;               // The latest.
   std::deque<Unacknowledged> unacknowledged_;  // From the first dealt message that is so.
   std::unique_ptr<SendStream> first_;
   std::unique_ptr<ReceiveStream> offer_;

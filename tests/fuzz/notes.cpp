@@ -36,6 +36,9 @@ void parse(const ByteSpan bytes) {
     pipe.read(*header, rest);
     if (pipe.write(*header, true).size() > kMaxNoteSize) std::abort();
   }
+  if (const auto recall = Recall::read({{bytes}});
+      recall && !std::ranges::equal(Recall::write(recall->from).bytes, bytes))
+    std::abort();
   if (const auto ports = read_offer(bytes); !ports.empty() && !std::ranges::equal(write_offer(ports).bytes, bytes))
     std::abort();
   take_record<PeerNews>(rest = bytes);

@@ -143,10 +143,40 @@ TEST(Dealing, StaysAtHomeUntilItIsFastAndTheShardsCanStartAndBeReached) {
   }
 }
 
-TEST(Dealing, ACutStripeStallsTheSenderUntilItHeals) {
+TEST(Dealing, GoesBackHomeWhileAShardIsCutOff) {
+  for (const uint64_t seed : seeds(24)) {
+    SCOPED_TRACE(seed);
+    Passage passage(3, 3 + static_cast<int>(seed % 2), seed);
+    passage.from.post_delay = passage.to.post_delay = seed % 5 == 0 ? 3ms : 20us;
+    Random random(seed);
+    for (int round = 0; round < 2; ++round) {
+      passage.network.filter = nullptr;
+      passage.network.run_for(round * 30s);
+      for (int left = 20; left > 0 && !passage.is_dealt(); --left) ASSERT_TRUE(passage.carry(100));
+      ASSERT_TRUE(passage.is_dealt());
+      passage.queue(50);
+      passage.network.run_for(random.up_to(10ms));
+      passage.network.filter = [&, shard = passage.to.host(2).id()](const sim::Datagram& packet) {
+        const std::array is_cut{packet.to == shard, packet.from == shard,
+                                packet.to == shard && packet.bytes.size() > 400};
+        return !is_cut[seed % 3] && !random.chance(0.01);
+      };
+      const Time cut = passage.network.queue.now();
+      ASSERT_TRUE(passage.carry(10));
+      // A stripe whose messages' short tails still arrive is found stalled later.
+      EXPECT_LT(passage.network.queue.now() - cut, seed % 3 < 2 ? 2s : 3s);
+      EXPECT_FALSE(passage.is_dealt());
+    }
+    passage.network.filter = nullptr;
+  }
+}
+
+TEST(Dealing, ACutStallsTheSenderUntilItHeals) {
   Passage passage(3, 3);
   ASSERT_TRUE(passage.carry(200));
-  passage.network.filter = [&](const sim::Datagram& packet) { return packet.to != passage.to.host(2).id(); };
+  passage.network.filter = [&](const sim::Datagram& packet) {
+    return packet.to != passage.to.host(2).id() && packet.to != passage.to.host().id();
+  };
   passage.queue(20);
   passage.network.run_for(5s);
   EXPECT_EQ(passage.sender->state(), StreamState::stalled);
@@ -154,6 +184,8 @@ TEST(Dealing, ACutStripeStallsTheSenderUntilItHeals) {
   passage.network.filter = nullptr;
   EXPECT_TRUE(passage.carry(20));
   EXPECT_EQ(passage.sender->state(), StreamState::flowing);
+  passage.network.run_for(1s);
+  EXPECT_TRUE(passage.is_dealt());
 }
 
 TEST(Dealing, AnAbortAtAnyMomentReachesThePeerWithItsReason) {
