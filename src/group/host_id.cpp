@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "durable/digest.h"
+#include "os/descriptor.h"
 #include "sockets/host_interfaces.h"
 
 namespace taketurns::collective {
@@ -15,7 +16,7 @@ namespace {
 /// Containers' links and NICs that are added come later.
 std::vector<std::byte> oldest_hardware_address() {
   ListedInterface oldest{std::numeric_limits<InterfaceIndex>::max()};
-  for (const ListedInterface& each : list_interfaces().value_or(std::vector<ListedInterface>())) {
+  for (const ListedInterface& each : permitted_interfaces()) {
     if (!each.hardware_address.empty() && each.index < oldest.index) oldest = each;
   }
   return oldest.hardware_address;
@@ -27,7 +28,8 @@ std::vector<std::byte> oldest_hardware_address() {
 // they come and go while a job's ranks start.
 uint64_t host_id() {
   std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  if (!(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot) && (errno == EMFILE || errno == ENFILE))
+    throw errno_error("cannot read this host's boot ID");
   std::error_code unreadable;
   const std::string space = std::filesystem::read_symlink("/proc/thread-self/ns/net", unreadable);
   const std::string text = fmt::format("{} {} {}", boot, space, geteuid());

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "sockets/host_interfaces.h"
 #include "sockets/socket_address.h"
 
 namespace taketurns {
@@ -55,10 +56,12 @@ std::string UnixLocalPeers::name_for(const Address& bound, const Key& key) const
 
 bool UnixLocalPeers::is_on_this_host(const Address& peer) {
   if (is_ipv4_loopback(peer)) return true;
-  if (real_now() >= list_addresses_again_) {
+  if (const auto all = real_now() >= list_addresses_again_ ? list_interfaces() : std::nullopt) {
     list_addresses_again_ = real_now() + kAddressMemory;
     host_addresses_.clear();
-    for (const auto& [interface, address] : interface_addresses()) host_addresses_.push_back(address.with_port(0));
+    for (const ListedInterface& interface : *all) {
+      for (const ListedInterface::Subnet& subnet : interface.subnets) host_addresses_.push_back(subnet.address);
+    }
   }
   return std::ranges::count(host_addresses_, peer.with_port(0)) > 0;
 }

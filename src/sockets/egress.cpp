@@ -1,7 +1,5 @@
 #include "sockets/egress.h"
 
-#include "sockets/netlink.h"
-
 namespace taketurns {
 namespace {
 
@@ -19,7 +17,14 @@ constexpr double kReservedFrom = 0.5;
 Egress::Egress(const Address& local) : local_(local) {
   if (is_wildcard(local)) return;
   changes_.emplace();
-  own_ = interface_at(local);
+  find_own_interface();
+}
+
+void Egress::find_own_interface() {
+  const NetlinkSocketUse use = asking();
+  own_ = interface_at(local_);
+  peers_.clear();
+  if (use.has_failed()) changes_->repeat();
 }
 
 void Egress::move_to(const Address& local) noexcept {
@@ -34,16 +39,11 @@ Egress::Entry& Egress::entry_for(const Address& peer) {
 }
 
 InterfaceIndex Egress::interface_toward(const Address& peer, Time now) {
-  if (changes_ && changes_->take(now)) {
-    const NetlinkSocketUse use(netlink_);
-    own_ = interface_at(local_);
-    peers_.clear();
-    if (use.has_failed()) changes_->repeat();
-  }
+  if (changes_ && changes_->take(now)) find_own_interface();
   if (own_ == 0) return 0;
   Entry& known = entry_for(peer);
   if (now >= known.ask_interface_again) {
-    const NetlinkSocketUse use(netlink_);
+    const NetlinkSocketUse use = asking();
     known.interface = must_name_interface(peer, local_, own_) ? own_ : 0;
     const std::optional<HostRoute> route = is_filtered(peer, local_, own_) ? find_route(peer) : std::nullopt;
     known.routed_source = route ? std::optional(route->source) : std::nullopt;
@@ -57,7 +57,7 @@ InterfaceIndex Egress::exit_toward(const Address& peer, Time now) {
   if (const InterfaceIndex named = interface_toward(peer, now); named != 0) return named;
   Entry& known = entry_for(peer);
   if (now >= known.ask_exit_again) {
-    const NetlinkSocketUse use(netlink_);
+    const NetlinkSocketUse use = asking();
     known.exit = routed_interface(peer, local_);
     known.ask_exit_again = now + kNextHopMemory;
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "sockets/netlink.h"
 #include "sockets/route.h"
 #include "sockets/route_changes.h"
 #include "sockets/udp_socket.h"
@@ -20,6 +21,9 @@ class Egress {
  public:
   /// `local` is the address that the endpoint's sockets are bound to, and may be a wildcard.
   explicit Egress(const Address& local);
+
+  /// While the result lives, queries use a socket that is already open, so they work with no descriptor to spare.
+  NetlinkSocketUse asking() const { return NetlinkSocketUse(netlink_); }
 
   /// The sockets now have this link-local address, on another interface.
   void move_to(const Address& local) noexcept;
@@ -43,11 +47,12 @@ class Egress {
     Time ask_next_hop_again{};
   };
 
+  void find_own_interface();
   Entry& entry_for(const Address& peer);
 
   Address local_;
   std::optional<RouteChanges> changes_;  // Empty for a wildcard, which leaves routing to the kernel.
-  Descriptor netlink_;
+  mutable Descriptor netlink_ = open_netlink_socket();
   InterfaceIndex own_ = 0;
   std::map<Address, Entry> peers_;  // By host.
 };

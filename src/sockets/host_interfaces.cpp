@@ -13,10 +13,6 @@
 namespace taketurns {
 namespace {
 
-std::string text_in(ByteSpan bytes) {
-  return {reinterpret_cast<const char*>(bytes.data()), std::max<size_t>(bytes.size(), 1) - 1};
-}
-
 std::optional<ListedInterface::Subnet> subnet_in(const NetlinkMessage& entry) {
   const auto header = entry.header<ifaddrmsg>();
   // On a point-to-point link, the second attribute is the peer's address.
@@ -32,7 +28,7 @@ std::optional<ListedInterface::Subnet> subnet_in(const NetlinkMessage& entry) {
 
 std::vector<std::byte> hardware_address_in(const NetlinkMessage& link) {
   const ByteSpan info = link.find(IFLA_LINKINFO).value_or(ByteSpan());
-  const std::string kind = text_in(find_attribute(info, IFLA_INFO_KIND).value_or(ByteSpan()));
+  const std::string kind = text_in(find_attribute(info, IFLA_INFO_KIND));
   if (kind == "bridge" || kind == "bond" || (link.header<ifinfomsg>().ifi_flags & (IFF_LOOPBACK | IFF_NOARP)) != 0)
     return {};
   const ByteSpan address = link.find(IFLA_PERM_ADDRESS).value_or(link.find(IFLA_ADDRESS).value_or(ByteSpan()));
@@ -62,7 +58,7 @@ std::optional<std::vector<ListedInterface>> list_interfaces() {
   for (const NetlinkMessage& link : *links) {
     const auto header = link.header<ifinfomsg>();
     places[header.ifi_index] = all.size();
-    all.push_back({static_cast<InterfaceIndex>(header.ifi_index), text_in(link.find(IFLA_IFNAME).value_or(ByteSpan())),
+    all.push_back({static_cast<InterfaceIndex>(header.ifi_index), text_in(link.find(IFLA_IFNAME)),
                    (header.ifi_flags & IFF_LOWER_UP) != 0, hardware_address_in(link)});
   }
   std::ranges::stable_sort(*addresses, {}, drawbacks_of);
@@ -79,6 +75,21 @@ std::optional<std::vector<ListedInterface>> list_interfaces() {
     owner->subnets.push_back(*subnet);
   }
   return all;
+}
+
+std::vector<ListedInterface> permitted_interfaces() {
+  if (std::optional<std::vector<ListedInterface>> all = list_interfaces()) return std::move(*all);
+  const bool is_forbidden = errno == EPERM || errno == EACCES || errno == EAFNOSUPPORT || errno == EPROTONOSUPPORT;
+  if (!is_forbidden) throw errno_error("cannot list this host's interfaces through netlink");
+  return {};
+}
+
+InterfaceIndex interface_at(const Address& local, std::span<const ListedInterface> all) {
+  const auto is_it = [&](const ListedInterface::Subnet& each) { return each.address.host == local.host; };
+  for (const ListedInterface& interface : all) {
+    if (std::ranges::any_of(interface.subnets, is_it)) return interface.index;
+  }
+  return 0;
 }
 
 }  // namespace taketurns

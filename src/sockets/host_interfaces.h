@@ -26,5 +26,10 @@ struct ListedInterface {
 
 /// Returns nothing, and sets errno, if the kernel could not be asked.
 std::optional<std::vector<ListedInterface>> list_interfaces();
+/// The same, for an answer that is kept. It is empty where netlink is forbidden, and throws Error(system) on any other
+/// failure.
+std::vector<ListedInterface> permitted_interfaces();
+/// The one among `all` that has the address `local`, or zero.
+InterfaceIndex interface_at(const Address& local, std::span<const ListedInterface> all);
 
 }  // namespace taketurns

@@ -139,7 +139,7 @@ void HostNics::read() {
                            : interface.addresses.empty() || has_lost_its_address(nic) ? NicState::no_address
                                                                                       : NicState::up;
     if (state == NicState::up && (status.state != state || status.rate == Rate())) {
-      const Rate rate = nic_rate_at(interface.addresses.front());
+      const Rate rate = nic_rate_of(interface.index);
       status.rate = rate != kUnknownNicRate ? rate * slow_motion_ : Rate();
     }
     status.state = state;

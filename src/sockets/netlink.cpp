@@ -23,6 +23,11 @@ NetlinkSocketUse::~NetlinkSocketUse() {
   if (outer_ != nullptr) outer_->has_failed_ |= has_failed_;
 }
 
+std::string text_in(std::optional<ByteSpan> bytes) {
+  if (!bytes || bytes->empty()) return {};
+  return {reinterpret_cast<const char*>(bytes->data()), bytes->size() - 1};
+}
+
 std::optional<ByteSpan> find_attribute(ByteSpan attributes, uint16_t type) {
   while (const std::optional<rtattr> head = value_in<rtattr>(attributes)) {
     if (head->rta_len < sizeof(rtattr) || head->rta_len > attributes.size()) break;

@@ -5,6 +5,7 @@
 
 #include <cstring>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "os/descriptor.h"
@@ -42,6 +43,9 @@ std::optional<Value> value_in(std::optional<ByteSpan> bytes) {
   std::memcpy(&value, bytes->data(), sizeof value);
   return value;
 }
+
+/// A text that ends with a zero. It is empty if there are no bytes.
+std::string text_in(std::optional<ByteSpan> bytes);
 
 /// The value of the first attribute of this type in a list of them.
 std::optional<ByteSpan> find_attribute(ByteSpan attributes, uint16_t type);

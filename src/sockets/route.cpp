@@ -61,16 +61,17 @@ Rate stated_rate_of(InterfaceIndex index) {
   return known ? Rate::bits_per_second(megabits * 1e6) : kUnknownNicRate;
 }
 
+}  // namespace
+
 // Only hardware is believed. Software devices state a fixed rate (veth, tun), a sum that one peer may not get (bond),
 // or the rate of the device beneath, which may be any of these.
-Rate rate_of(InterfaceIndex index) {
+Rate nic_rate_of(InterfaceIndex index) {
   constexpr int kMaxDepth = 8;
   for (int depth = 0; depth < kMaxDepth; ++depth) {
     const std::optional<NetlinkMessage> link = ask_link(index);
     if (!link) break;
     const ByteSpan info = link->find(IFLA_LINKINFO).value_or(ByteSpan());
-    const ByteSpan text = find_attribute(info, IFLA_INFO_KIND).value_or(ByteSpan());
-    const std::string kind(reinterpret_cast<const char*>(text.data()), std::max<size_t>(text.size(), 1) - 1);
+    const std::string kind = text_in(find_attribute(info, IFLA_INFO_KIND));
     if (kind.empty() || kind == "ipoib" || kind == "dsa") return stated_rate_of(index);
 
     // A veth's link is its other end. A lower device in another namespace, as in a container, cannot be asked.
@@ -81,8 +82,6 @@ Rate rate_of(InterfaceIndex index) {
   }
   return kUnknownNicRate;
 }
-
-}  // namespace
 
 std::optional<HostRoute> find_route(const Address& peer, const Address& from, InterfaceIndex by) {
   const SocketAddress target(peer);
@@ -104,11 +103,8 @@ std::optional<HostRoute> find_route(const Address& peer, const Address& from, In
 
 InterfaceIndex interface_at(const Address& local) {
   if (local.zone != 0) return local.zone;
-  for (const ListedInterface& interface : list_interfaces().value_or(std::vector<ListedInterface>())) {
-    if (std::ranges::any_of(interface.subnets, [&](const auto& each) { return each.address.host == local.host; }))
-      return interface.index;
-  }
-  return 0;
+  const std::optional<std::vector<ListedInterface>> all = list_interfaces();
+  return all ? interface_at(local, *all) : 0;
 }
 
 bool is_on_this_host(const Address& address) {
@@ -116,7 +112,7 @@ bool is_on_this_host(const Address& address) {
   return route && route->header<rtmsg>().rtm_type == RTN_LOCAL;
 }
 
-Rate nic_rate_at(const Address& local) { return rate_of(interface_at(local)); }
+Rate nic_rate_at(const Address& local) { return nic_rate_of(interface_at(local)); }
 
 bool must_name_interface(const Address& peer, const Address& from, InterfaceIndex own) {
   const std::optional<NetlinkMessage> usual = ask_route(peer, from, 0, RTM_F_FIB_MATCH);

@@ -21,11 +21,12 @@ struct HostRoute {
 /// nothing. Returns nothing if there is no route.
 std::optional<HostRoute> find_route(const Address& peer, const Address& from = Address::ipv4(0, 0),
                                     InterfaceIndex by = 0);
-/// The interface that has the address `local`.
+/// The interface that has the address `local`. It is zero too if the kernel cannot be asked; see NetlinkSocketUse.
 InterfaceIndex interface_at(const Address& local);
 /// Whether the kernel delivers packets for this address to this host.
 bool is_on_this_host(const Address& address);
-/// The rate of that interface, or of the NIC beneath it.
+/// The rate of an interface, or of the NIC beneath it.
+Rate nic_rate_of(InterfaceIndex index);
 Rate nic_rate_at(const Address& local);
 
 /// Whether packets from the address `from` of the interface `own` must name that interface to leave by it. Linux

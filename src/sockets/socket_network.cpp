@@ -214,11 +214,13 @@ Reach SocketNetwork::reach_of(Rail& rail) {
   const bool has_family =
       own.is_ipv4() == rail.is_ipv4() || local_address(socket().descriptor()).host == Address().host;
   if (!has_family || !route_toward(rail)) return Reach::none;
+  const NetlinkSocketUse use = egress_.asking();
   if (is_on_this_host(rail)) return Reach::indirect;
   return is_wildcard(own) ? Reach::direct : std::max(reach_by(rail, own, interface_at(own)), Reach::indirect);
 }
 
 bool SocketNetwork::listens_at(const Address& address) const {
+  const NetlinkSocketUse use = egress_.asking();
   const Address own = socket().address();
   return address == own || (address.port == own.port && is_wildcard(own) && is_on_this_host(address));
 }
@@ -226,6 +228,7 @@ bool SocketNetwork::listens_at(const Address& address) const {
 std::vector<Address> SocketNetwork::own_addresses() const {
   const Address own = socket().address();
   if (!is_wildcard(own)) return {own};
+  const NetlinkSocketUse use = egress_.asking();
   std::vector<Address> all;
   const bool takes_all = !nics_ || is_wildcard(listen_);
   for (const auto& [interface, address] : interface_addresses()) {
@@ -257,9 +260,11 @@ Rate SocketNetwork::nic_rate_toward(const Rail& peer) {
   const std::optional<HostRoute> route = route_toward(peer);
   if (!route || route->source.host == peer.host) return kUnknownNicRate;  // Traffic within a host crosses no NIC.
   if (nics_) return nics_->rate_of(nics_->nic_at(route->source));
-  const auto [entry, is_new] = nic_rates_.try_emplace(route->source);
-  if (is_new) entry->second = nic_rate_at(route->source) * clock_.slow_motion();
-  return entry->second;
+  if (const auto known = nic_rates_.find(route->source); known != nic_rates_.end()) return known->second;
+  const NetlinkSocketUse use = egress_.asking();
+  const Rate rate = nic_rate_at(route->source) * clock_.slow_motion();
+  if (!use.has_failed()) nic_rates_[route->source] = rate;
+  return rate;
 }
 
 }  // namespace taketurns

@@ -2,10 +2,14 @@
 
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <thread>
 
+#include "base/despite_exceptions.h"
+#include "group/host_id.h"
 #include "sockets/socket_address.h"
+#include "sockets/socket_network.h"
 
 namespace taketurns {
 namespace {
@@ -26,6 +30,45 @@ TEST(HostInterfaces, ListTheBestAddressFirst) {
                                              "nic:1 203.0.113.1:0"));
     EXPECT_EQ(to_string(Address::of_interface("nic", 7)), "192.0.2.1:7");
   }).join();
+}
+
+/// While it lives, the process can open no descriptor.
+class NoDescriptors {
+ public:
+  NoDescriptors() {
+    // UBSan needs a pipe to check each type for the first time.
+    despite_exceptions([] { checked(-1, ""); });
+    getrlimit(RLIMIT_NOFILE, &before_);
+    const rlimit none{0, before_.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &none);
+  }
+  NoDescriptors(const NoDescriptors&) = delete;
+  ~NoDescriptors() { setrlimit(RLIMIT_NOFILE, &before_); }
+
+ private:
+  rlimit before_{};
+};
+
+TEST(FailedQuery, GivesNoOtherHostId) {
+  const uint64_t usual = collective::host_id();
+  uint64_t id = usual;
+  despite_exceptions([&] {
+    const NoDescriptors shortage;
+    id = collective::host_id();
+  });
+  EXPECT_EQ(id, usual);
+}
+
+TEST(FailedQuery, DoesNotHideAnEndpointsOwnAddresses) {
+  const SocketNetwork network(Address::ipv4(0, 0), {}, TransportClock(1));
+  const Address own = Address::ipv4(0x7f000001, network.address().port);
+  const auto ask = [&] { return network.listens_at(own) && std::ranges::count(network.own_addresses(), own) == 1; };
+  const auto ask_in_shortage = [&] {
+    const NoDescriptors shortage;
+    return ask();
+  };
+  ASSERT_TRUE(ask());
+  EXPECT_TRUE(ask_in_shortage());
 }
 
 }  // namespace
