@@ -69,12 +69,11 @@ Config Config::from_environment(const Config& earlier) {
   return config;
 }
 
-void Config::apply(const CommunicatorConfig& communicator) {
+TrafficClass Config::class_of(const CommunicatorConfig& communicator) const {
   constexpr int kEcnBits = 2;
-  if (communicator.traffic_class == CommunicatorConfig::kNoTrafficClass) return;
-  const int dscp = communicator.traffic_class >> kEcnBits;
-  settings.own_class = settings.own_class && settings.dscp == dscp;
-  settings.dscp = dscp;
+  const bool is_stated = communicator.traffic_class != CommunicatorConfig::kNoTrafficClass;
+  const int dscp = is_stated ? communicator.traffic_class >> kEcnBits : settings.dscp;
+  return {dscp, settings.own_class && settings.dscp == dscp};
 }
 
 }  // namespace taketurns::nccl

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "nccl/nccl_net.h"
+#include "platform/traffic_class.h"
 #include "sockets/nccl_interfaces.h"
 #include "sockets/route.h"
 #include "taketurns/key.h"
@@ -25,7 +26,7 @@ struct Config : JobSettings {
   /// Chooses the interfaces again, with their present addresses, unless their variables have changed.
   void refresh_interfaces();
   /// A communicator's traffic class overrides the environment's DSCP.
-  void apply(const CommunicatorConfig& communicator);
+  TrafficClass class_of(const CommunicatorConfig& communicator) const;
 
   std::vector<Device> devices;
   InterfaceChoice chosen;                ///< Whichever device NCCL names, its connection uses all of these.

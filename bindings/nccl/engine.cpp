@@ -117,13 +117,14 @@ void Engine::drain() {
 }
 
 // A watch carries receipts, which must reach the shard that has their receiver.
-std::shared_ptr<PeerWatch> Engine::watch_for(const Handle& handle) {
+std::shared_ptr<PeerWatch> Engine::watch_for(const Handle& handle, TrafficClass traffic_class) {
   Token shard{};
   std::ranges::copy(handle.listener.endpoint, shard.begin());
   std::memcpy(&shard[handle.listener.endpoint.size()], &handle.port, sizeof handle.port);
+  shard.back() = static_cast<uint8_t>(traffic_class.dscp);
   const auto [first, end] = watches_.equal_range(shard);
   if (first != end && std::prev(end)->second->is_new()) return std::prev(end)->second;
-  return watches_.emplace(shard, std::make_shared<PeerWatch>(*this, handle))->second;
+  return watches_.emplace(shard, std::make_shared<PeerWatch>(*this, handle, traffic_class))->second;
 }
 
 std::shared_ptr<PeerWatch> Engine::watch_for(const Introduction& sender) {

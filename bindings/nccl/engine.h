@@ -53,8 +53,8 @@ class Engine {
 
   /// Use the calls below only inside with_transport() and the transport's callbacks.
   Core& transport() { return *transport_; }
-  /// Connections to one shard that open together share a watch, whose other end their receivers share.
-  std::shared_ptr<PeerWatch> watch_for(const Handle& handle);
+  /// Connections to one shard in one class that open together share a watch, whose other end their receivers share.
+  std::shared_ptr<PeerWatch> watch_for(const Handle& handle, TrafficClass traffic_class);
   std::shared_ptr<PeerWatch> watch_for(const Introduction& sender);
   /// The host that has warned the witness on this topic, as of the last check.
   std::optional<Address> warning_on(uint64_t topic) const;

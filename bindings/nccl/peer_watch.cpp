@@ -20,12 +20,12 @@ constexpr Duration kTimeToBelieveClosedPorts = 3s;
 
 }  // namespace
 
-PeerWatch::PeerWatch(Engine& engine, const Handle& handle)
+PeerWatch::PeerWatch(Engine& engine, const Handle& handle, TrafficClass traffic_class)
     : engine_(engine), peer_(handle.listener), token_(random_token()) {
   const Key key = engine.key_for(handle);
   const Identity shard = handle.listeners_shard();
-  sender_ = engine.transport().open_sender(shard.address(engine.address()), stream_name(token_),
-                                           {{.timeout = kForever, .slow_heartbeat = true}, true, key});
+  sender_ = engine.transport().open_sender_in(traffic_class, shard.address(engine.address()), stream_name(token_),
+                                              {{.timeout = kForever, .slow_heartbeat = true}, true, key});
   engine.transport().introduce(shard.addresses(engine.address()));
   fate_ = engine.detector().follow(peer_, key, /*probes=*/true);
 }

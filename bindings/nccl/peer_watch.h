@@ -20,7 +20,7 @@ inline constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
 class PeerWatch {
  public:
   /// For connections to the handle's listener.
-  PeerWatch(Engine& engine, const Handle& handle);
+  PeerWatch(Engine& engine, const Handle& handle, TrafficClass traffic_class);
   /// For connections from the sender of this introduction.
   PeerWatch(Engine& engine, const Introduction& introduction);
   PeerWatch(const PeerWatch&) = delete;

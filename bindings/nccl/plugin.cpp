@@ -46,15 +46,10 @@ void Plugin::drain_at_exit() {
   despite_exceptions([] {
     Plugin& plugin = instance();
     std::unique_lock lock(plugin.mutex_);
-    const std::map<EngineKey, EngineSlot> engines = plugin.engines_;
+    const EngineSlot slot = plugin.engines_;
     lock.unlock();
-    for (const auto& [key, slot] : engines) {
-      if (const std::shared_ptr<Engines> engine = slot.engine.lock()) {
-        engine->drain();
-      } else {
-        slot.closed.wait();
-      }
-    }
+    const std::shared_ptr<Engines> engines = slot.engine.lock();
+    engines ? engines->drain() : slot.await_closing();
   });
 }
 
@@ -69,12 +64,10 @@ void* Plugin::init(const std::optional<CommunicatorConfig>& config) {
   }
   const std::lock_guard lock(mutex_);
   std::set<std::string> environment = job_variables();
-  const bool is_in_use = !contexts_.empty() || version_8_environment_ == environment ||
-                         std::ranges::any_of(engines_, [](const auto& each) { return !each.second.engine.expired(); });
+  const bool is_in_use = !contexts_.empty() || version_8_environment_ == environment || !engines_.engine.expired();
   if (!is_in_use) {
     config_ = Config::from_environment(config_);
     offered_devices_ = std::max(offered_devices_, std::ssize(config_.devices));
-    for (const auto& [key, slot] : std::exchange(engines_, {})) slot.closed.wait();
     version_8_environment_.reset();
   }
   std::string text = fmt::format("policy {}, using", to_string(config_.settings.policy));
@@ -133,28 +126,24 @@ PropertiesV11 Plugin::properties(int device) {
           .max_requests_in_one = 1};
 }
 
-std::shared_ptr<Engines> Plugin::engines_for(void* context, int device) {
+std::shared_ptr<Engines> Plugin::engines_for(int device) {
   const std::lock_guard lock(mutex_);
   device_at(device);
+  if (std::shared_ptr<Engines> engine = engines_.engine.lock()) return engine;
+  engines_.await_closing();
   Config config = config_;
-  if (const auto known = contexts_.find(context); known != contexts_.end()) config.apply(known->second);
-  const EngineKey key = config.settings.dscp;
-  if (const auto known = engines_.find(key); known != engines_.end()) {
-    if (std::shared_ptr<Engines> engine = known->second.engine.lock()) return engine;
-    known->second.closed.wait();
-  }
   config.refresh_interfaces();
   const auto closing = std::make_shared<std::promise<void>>();
   std::shared_ptr<Engines> engine(new Engines(config), [closing](Engines* unused) {
     delete unused;
     closing->set_value();
   });
-  engines_[key] = {engine, closing->get_future().share()};
+  engines_ = {engine, closing->get_future().share()};
   return engine;
 }
 
 void* Plugin::listen(void* context, int device, void* handle) {
-  const std::shared_ptr<Engines> engines = engines_for(context, device);
+  const std::shared_ptr<Engines> engines = engines_for(device);
   Engine& engine = engines->next(false);
   const Handle own = engine.make_handle();
   auto comm = std::make_unique<Comm>(engines, Connection::listen(engine, own));
@@ -181,11 +170,13 @@ std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* han
   const std::pair name(context, peer.stream);
   std::unique_lock lock(mutex_);
   auto earlier = connecting_.extract(name);
+  const auto known = contexts_.find(context);
+  const TrafficClass traffic_class = config_.class_of(known != contexts_.end() ? known->second : CommunicatorConfig{});
   lock.unlock();
   std::unique_ptr<Comm> comm = earlier ? std::move(earlier.mapped()) : nullptr;
   if (!comm) {
-    const std::shared_ptr<Engines> engines = engines_for(context, device);
-    comm = std::make_unique<Comm>(engines, Connection::connect(engines->next(true), peer));
+    const std::shared_ptr<Engines> engines = engines_for(device);
+    comm = std::make_unique<Comm>(engines, Connection::connect(engines->next(true), peer, traffic_class));
   }
   if (comm->connection().is_established()) return comm;
   const std::lock_guard relock(mutex_);

@@ -9,7 +9,7 @@
 
 namespace taketurns::nccl {
 
-/// The object that NCCL holds as a listener, sender or receiver. A device's engines stop when their last one is
+/// The object that NCCL holds as a listener, sender or receiver. The engines stop when their last one is
 /// destroyed.
 class Comm {
  public:
@@ -58,24 +58,27 @@ class Plugin {
   struct EngineSlot {
     std::weak_ptr<Engines> engine;
     std::shared_future<void> closed;  // An engine holds its port for a while after its last user has gone.
+
+    void await_closing() const {
+      if (closed.valid()) closed.wait();
+    }
   };
 
   struct Listener {
     void* context;
     std::unique_ptr<Comm> comm;
   };
-  using EngineKey = int;  // The DSCP.
 
   static void drain_at_exit();
   void* new_token();
   const Device& device_at(int index) const;
-  std::shared_ptr<Engines> engines_for(void* context, int device);
+  std::shared_ptr<Engines> engines_for(int device);
 
   HomeProcess home_;
   std::mutex mutex_;
   Config config_;
   ptrdiff_t offered_devices_ = 0;  // The most that there have been.
-  std::map<EngineKey, EngineSlot> engines_;
+  EngineSlot engines_;
   std::map<void*, Listener> listeners_;
   std::map<std::pair<void*, Token>, std::unique_ptr<Comm>> connecting_;  // By context and stream.
   std::set<std::string> lent_texts_;                                     // NCCL keeps the pointers.

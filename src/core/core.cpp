@@ -84,10 +84,15 @@ class EndpointCore final : public Core {
   }
 
   std::unique_ptr<SendStream> open_sender(const Peer& peer, std::string name, SenderOptions options) override {
+    return open_sender_in(usual_class(), peer, std::move(name), std::move(options));
+  }
+
+  std::unique_ptr<SendStream> open_sender_in(TrafficClass traffic_class, const Peer& peer, std::string name,
+                                             SenderOptions options) override {
     if (options.queue_limit.value_or(Bytes(0)) < Bytes(0))
       throw Error(ErrorCode::invalid_argument, "a sender's queue limit cannot be negative");
     if (const auto* text = std::get_if<std::string>(&peer)) introduce(*text);
-    OutboundFlow& flow = flow_to(canonical(peer), options.peer_key);
+    OutboundFlow& flow = flow_to(canonical(peer), options.peer_key, traffic_class);
     auto outbox = std::make_unique<Outbox>(context_, flow, std::move(name), options);
     invitations_.on_sender_opened(outbox->name(), flow);
     return outbox;
@@ -188,7 +193,7 @@ class EndpointCore final : public Core {
   void set_note_handlers(NoteHandlers handlers) override { context_.notes.set_handlers(std::move(handlers)); }
 
   void send_note(const Address& peer, const std::optional<Key>& peer_key, ByteSpan note) override {
-    flow_to(canonical(peer), peer_key).send_note(peer, note);
+    flow_to(canonical(peer), peer_key, usual_class()).send_note(peer, note);
   }
 
   void introduce(std::string_view peer) override {
@@ -221,7 +226,7 @@ class EndpointCore final : public Core {
 
   std::vector<NamedRail> rails_toward(const Address& peer) override {
     const auto known = flows_by_peer_.lower_bound({peer, std::nullopt});
-    const bool has_flow = known != flows_by_peer_.end() && known->first.first == Peer(peer);
+    const bool has_flow = known != flows_by_peer_.end() && known->first.peer == Peer(peer);
     std::vector<Rail> rails = has_flow ? known->second.flow->validate_rails() : std::vector<Rail>();
     if (rails.size() < 2) {
       rails.clear();
@@ -289,7 +294,13 @@ class EndpointCore final : public Core {
   }
 
  private:
-  using FlowName = std::pair<Peer, std::optional<Secret>>;  // The secret is the peer's own key, if one was given.
+  struct FlowName {
+    Peer peer;
+    std::optional<Secret> key;  // These two are set if they are not the endpoint's own.
+    std::optional<TrafficClass> traffic_class;
+
+    auto operator<=>(const FlowName&) const = default;
+  };
   struct KnownFlow {
     OutboundFlow* flow;
     bool takes_streams = true;
@@ -387,8 +398,11 @@ class EndpointCore final : public Core {
     }
   }
 
-  OutboundFlow& flow_to(const Peer& peer, const std::optional<Key>& key) {
-    const FlowName name{peer, key ? std::optional(key->bytes) : std::nullopt};
+  TrafficClass usual_class() const { return {context_.settings.dscp, context_.settings.own_class}; }
+
+  OutboundFlow& flow_to(const Peer& peer, const std::optional<Key>& key, TrafficClass traffic_class) {
+    const FlowName name{peer, key ? std::optional(key->bytes) : std::nullopt,
+                        traffic_class != usual_class() ? std::optional(traffic_class) : std::nullopt};
     const auto known = flows_by_peer_.find(name);
     if (known != flows_by_peer_.end() && known->second.takes_streams) return *known->second.flow;
     if (flows_.size() == kMaxSessions) {
@@ -400,7 +414,7 @@ class EndpointCore final : public Core {
       if (named != flows_by_peer_.end() && named->second.flow == &flows_.at(id)) flows_by_peer_.erase(named);
       flows_.erase(id);
     };
-    OutboundFlow& flow = flows_.try_emplace(id, context_, peer, key, id, forget).first->second;
+    OutboundFlow& flow = flows_.try_emplace(id, context_, peer, key, traffic_class, id, forget).first->second;
     flows_by_peer_.insert_or_assign(name, KnownFlow{&flow});
     return flow;
   }

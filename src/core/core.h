@@ -7,6 +7,7 @@
 
 #include "context/notes.h"
 #include "platform/platform.h"
+#include "platform/traffic_class.h"
 #include "taketurns/key.h"
 #include "taketurns/transport.h"
 
@@ -59,6 +60,10 @@ class Core : public Transport {
   /// Says that a large message is about to be queued, which its receiver waits for. After a pause it is a burst of its
   /// own, with any others that overlap it. It does not cut short a burst that is under way, or has been declared.
   virtual void suggest_burst(Bytes size) = 0;
+
+  /// As open_sender(), in another class than that of the settings. Each class has its own flow to a peer.
+  virtual std::unique_ptr<SendStream> open_sender_in(TrafficClass traffic_class, const Peer& peer, std::string name,
+                                                     SenderOptions options) = 0;
 
   /// See Overload.
   virtual Duration patience() const = 0;

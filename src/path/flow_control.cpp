@@ -12,7 +12,8 @@ bool is_active(const FlowControl::Demand& demand) { return demand.has_data || de
 
 }  // namespace
 
-FlowControl::FlowControl(Context& context, Rate nic_rate, Bytes packet, int routers, const BurstPart& part)
+FlowControl::FlowControl(Context& context, Rate nic_rate, Bytes packet, int routers, const BurstPart& part,
+                         bool has_own_class)
     : context_(context),
       nic_rate_(nic_rate),
       rate_is_stated_(context.settings.nic_rate > Rate() || nic_rate < kUnknownNicRate),
@@ -25,7 +26,7 @@ FlowControl::FlowControl(Context& context, Rate nic_rate, Bytes packet, int rout
                                                     .nic_rate_is_stated = rate_is_stated_,
                                                     .queue_budget = context.settings.queue_budget,
                                                     .routers = routers,
-                                                    .own_class = context.settings.own_class})),
+                                                    .own_class = has_own_class})),
       sizer_(context.platform.params),
       demand_{.packet = packet} {}
 

@@ -23,7 +23,7 @@ class FlowControl {
 
   enum class Traffic : uint8_t { bulk, urgent, control };
 
-  FlowControl(Context& context, Rate nic_rate, Bytes packet, int routers, const BurstPart& part);
+  FlowControl(Context& context, Rate nic_rate, Bytes packet, int routers, const BurstPart& part, bool has_own_class);
   FlowControl(const FlowControl&) = delete;
   FlowControl& operator=(const FlowControl&) = delete;
   ~FlowControl() { set_joint_part(0); }

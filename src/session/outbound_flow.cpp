@@ -36,9 +36,10 @@ uint64_t checksum_of(const Peer& peer) {
 
 }  // namespace
 
-OutboundFlow::OutboundFlow(Context& context, const Peer& peer, const std::optional<Key>& peer_key, SessionId id,
-                           std::function<void()> on_unused)
+OutboundFlow::OutboundFlow(Context& context, const Peer& peer, const std::optional<Key>& peer_key,
+                           TrafficClass traffic_class, SessionId id, std::function<void()> on_unused)
     : context_(context),
+      class_(traffic_class),
       destination_(context.clock, context.platform.network, peer, [this] { on_destination_moved(); }),
       peer_name_(checksum_of(peer)),
       closed_senders_(context.clock, {.send =
@@ -279,7 +280,7 @@ bool OutboundFlow::on_handshake(const Rail& from, PortIndex port, const Handshak
     burst_part_.receiver = reply.responder;
     const Address& dialled = *destination_.address();
     const Rail rail = hello_rail_.value_or(Rail(dialled, from.nic));
-    udp_.emplace(context_, dialled, rail, port, reply, *secret, outboxes_, burst_part_, totals_);
+    udp_.emplace(context_, dialled, rail, port, reply, *secret, outboxes_, burst_part_, class_, totals_);
     begin(*udp_, FlowTransport::udp, theirs.token, reply.responder);
   }
   return true;

@@ -15,8 +15,8 @@ namespace taketurns {
 class OutboundFlow final : public StreamFlow {
  public:
   /// `on_unused` is called some time after the last stream has closed, and should destroy the flow.
-  OutboundFlow(Context& context, const Peer& peer, const std::optional<Key>& peer_key, SessionId id,
-               std::function<void()> on_unused);
+  OutboundFlow(Context& context, const Peer& peer, const std::optional<Key>& peer_key, TrafficClass traffic_class,
+               SessionId id, std::function<void()> on_unused);
   OutboundFlow(const OutboundFlow&) = delete;
   ~OutboundFlow();
 
@@ -108,6 +108,7 @@ class OutboundFlow final : public StreamFlow {
   void monitor();
 
   Context& context_;
+  const TrafficClass class_;
   std::unique_ptr<PeerKey> peer_key_;
   Destination destination_;
   OutboxTable outboxes_;

@@ -21,12 +21,24 @@ constexpr Duration kSilenceThatStopsData = std::chrono::milliseconds(500);
 // The base RTT is no longer probed after so long without bulk data, so that a thousand idle flows cost nothing.
 constexpr Duration kIdleThatStopsProbes = std::chrono::seconds(10);
 
+/// While it lives, datagrams get this DSCP in place of the endpoint's.
+class Marking {
+ public:
+  Marking(Context& context, int dscp) : context_(context) { context.platform.network.set_dscp(dscp); }
+  Marking(const Marking&) = delete;
+  ~Marking() { context_.platform.network.set_dscp(context_.settings.dscp); }
+
+ private:
+  Context& context_;
+};
+
 }  // namespace
 
 OutboundSession::OutboundSession(Context& context, const Address& peer, const Rail& rail, PortIndex port,
                                  const HandshakePacket& welcome, const Secret& secret, OutboxTable& outboxes,
-                                 const BurstPart& part, FlowStatistics& totals)
+                                 const BurstPart& part, TrafficClass traffic_class, FlowStatistics& totals)
     : context_(context),
+      dscp_(traffic_class.dscp),
       peer_(peer),
       outboxes_(outboxes),
       totals_(totals),
@@ -35,7 +47,8 @@ OutboundSession::OutboundSession(Context& context, const Address& peer, const Ra
       sealer_(context.platform.crypto, secret, kind::kRequest),
       opener_(context.platform.crypto, secret, kind::kReply),
       recovery_(*this),
-      control_(context, RailSet::rate_of(context, rail), MtuDiscovery::max_size_toward(context, rail), routers_, part),
+      control_(context, RailSet::rate_of(context, rail), MtuDiscovery::max_size_toward(context, rail), routers_, part,
+               traffic_class.is_own),
       probes_(context.clock, control_.path(), context.settings.queue_budget),
       rails_(context, *this, control_.path().estimate(), peer, rail, port, read_header<uint64_t>(welcome.header.token)),
       writer_(context, responder_session_, sealer_, recovery_, totals),
@@ -264,6 +277,7 @@ Time OutboundSession::transmit_frames(PathId path, ByteSpan frames, bool is_path
     recovery_.on_packet_built({.datagram_size = is_path_probe ? 0 : datagram});
   }
   const Bytes size(int64_t{copies} * datagram);
+  const Marking marking(context_, dscp_);
   const Time sent = network.transmit(path.port, rails_[path.rail], copies * length, length);
   recovery_.on_sent({sent, control_.on_sent(FlowControl::Traffic::control, size, sent, rails_.nic_of(path.rail)), size,
                      path.port, is_path_probe, path.rail});
@@ -390,6 +404,7 @@ void OutboundSession::send_batch(PathId path, Outbox& outbox, Bytes budget) {
   const bool may_use_lanes = !outbox.urgent() && control_.may_use_lanes();
   const bool takes_detour = !outbox.urgent() && rails_.ports(path.rail).detour(path.port) > Duration{};
   MtuDiscovery& mtu = rails_.mtu(path.rail);
+  const Marking marking(context_, dscp_);
   const auto [sent, on_wire, is_in_lane] =
       writer_.send({rails_[path.rail], mtu, path.port, takes_detour}, outbox, budget, may_use_lanes, asks_for_ack);
   const auto traffic = outbox.urgent() ? FlowControl::Traffic::urgent : FlowControl::Traffic::bulk;

@@ -5,6 +5,7 @@
 #include "path/loss_recovery.h"
 #include "path/probe_schedule.h"
 #include "path/rail_set.h"
+#include "platform/traffic_class.h"
 #include "session/batch_writer.h"
 #include "session/flow_session.h"
 #include "stream/outbox_table.h"
@@ -22,7 +23,7 @@ class OutboundSession final : public FlowSession,
   /// `peer` is the address that was dialled. The Welcome arrived at `port`, by `rail`.
   OutboundSession(Context& context, const Address& peer, const Rail& rail, PortIndex port,
                   const HandshakePacket& welcome, const Secret& secret, OutboxTable& outboxes, const BurstPart& part,
-                  FlowStatistics& totals);
+                  TrafficClass traffic_class, FlowStatistics& totals);
   ~OutboundSession() override;
 
   /// Returns a reply's frames, if it is genuine and new.
@@ -97,6 +98,7 @@ class OutboundSession final : public FlowSession,
   void send_batch(PathId path, Outbox& outbox, Bytes budget);
 
   Context& context_;
+  const int dscp_;
   const Address peer_;
   OutboxTable& outboxes_;
   FlowStatistics& totals_;

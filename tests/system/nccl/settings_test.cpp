@@ -204,6 +204,44 @@ TEST_F(Settings, EachCommunicatorsDataCarriesItsOwnTrafficClass) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
+TEST_F(Settings, TrafficClassesShareOnePort) {
+  set("TAKETURNS_PORTS", "20000");
+  set("LOCAL_WORLD_SIZE", "1");
+  for (const char* lanes : {"1", "4"}) {
+    set("TAKETURNS_LANES", lanes);
+    const bool permitted = run_in_own_network([&] {
+      const Net first(NCCL_PLUGIN, 11, {.traffic_class = 104}), plain(NCCL_PLUGIN), third(NCCL_PLUGIN, 11, {72});
+      std::map<int, Channels> by_dscp;
+      add_link(first, by_dscp[26]);
+      add_link(plain, by_dscp[0]);
+      add_link(third, by_dscp[18]);
+      for (auto& [dscp, channels] : by_dscp) {
+        drop_packets(fmt::format("udp length > 1000 ip dscp != {}", dscp));
+        carry(channels, mixed_slices());
+        shell("nft flush ruleset");
+      }
+    });
+    if (!permitted) GTEST_SKIP() << "no network namespaces";
+  }
+}
+
+TEST_F(Settings, TrafficClassesShareMemoryToo) {
+  set("TAKETURNS_SHARED_MEMORY", "");
+  const auto rank = [](const Bootstrap& other) {
+    const Net plain(NCCL_PLUGIN), marked(NCCL_PLUGIN, 11, {.traffic_class = 104});
+    Channels channels;
+    for (const Net* net : {&plain, &marked}) connect_both_ways(*net, other, channels);
+    carry(channels, mixed_slices());
+  };
+  const bool permitted = run_in_own_network([&] {
+    drop_packets("udp length > 1000");
+    OtherRank other(rank);
+    rank(other.bootstrap());
+    EXPECT_EQ(other.join(), 0);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
 TEST_F(Settings, ABadValueIsRefusedByItsVariablesName) {
   for (const char* variable :
        {"TAKETURNS_POLICY", "TAKETURNS_NIC_RATE", "TAKETURNS_PATHS", "TAKETURNS_GSO", "TAKETURNS_KEY_FILE"}) {
