@@ -82,9 +82,10 @@ class Rows {
 std::vector<Rows::Block> make_blocks(const Rows& rows, const Topology& topology, const GridShape& shape) {
   std::vector<Rows::Block> blocks;
   if (shape.has_owners || !shape.has_host_level) {
-    for (int place = 0; place < topology.size(); ++place) blocks.push_back(rows.block_at(place));
+    const int places = shape.has_owners ? topology.size() : shape.items_with_blocks();
+    for (int place = 0; place < places; ++place) blocks.push_back(rows.block_at(place));
   } else {
-    for (int number = 0; number < topology.host_count() * topology.most_on_a_host(); ++number)
+    for (int number = 0; number < shape.items_with_blocks() * topology.most_on_a_host(); ++number)
       blocks.emplace_back(rows.block_at(rows.first(0, number / topology.most_on_a_host())))[0] = number;
   }
   for (int level = rows.levels(); level-- > 0;)
@@ -93,6 +94,18 @@ std::vector<Rows::Block> make_blocks(const Rows& rows, const Topology& topology,
 }
 
 }  // namespace
+
+// The member of a row that holds the most blocks sends each of them to all the others.
+int GridShape::items_with_blocks() const {
+  const Partition& level = nesting.front();
+  const int shortest = level.length_of(level.rows - 1);
+  const auto most_sent = [&](int64_t blocks) {
+    const auto in_row = [blocks](int64_t length) { return (length - 1) * divide_up(blocks, length); };
+    return std::max(in_row(shortest), in_row(level.longest()));
+  };
+  const int fewer = level.items - level.items % shortest;
+  return !has_owners && most_sent(fewer) * level.items < most_sent(level.items) * fewer ? fewer : level.items;
+}
 
 Grid::Grid(const Topology& topology, const GridShape& shape) {
   const Rows rows(topology, shape);

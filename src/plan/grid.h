@@ -10,6 +10,8 @@ namespace taketurns::collective {
 
 struct GridShape {
   auto operator<=>(const GridShape&) const = default;
+  /// How many of the nesting's items have blocks. Without owners, the last few have none if the rest deal more evenly.
+  int items_with_blocks() const;
 
   /// With this, the first level's rows are the hosts. Without it, `nesting` begins with all the ranks, host after host.
   bool has_host_level = false;

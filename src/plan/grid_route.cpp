@@ -96,8 +96,8 @@ GridRoute choose_route(const Plan& plan, const Topology& topology) {
   const size_t first_hop =
       size /
       (size >= kShortestRing * kRingMargin * kNominalPath.bytes_per_hop() ? route.shape.nesting.front().longest() : 4);
-  route.segments =
-      std::max(least_segments(plan, hosts * per_host), std::min(first_hop / kLeastHopOfSegment, kSegmentsForOverlap));
+  route.segments = std::max(least_segments(plan, route.shape.items_with_blocks() * per_host),
+                            std::min(first_hop / kLeastHopOfSegment, kSegmentsForOverlap));
   route.batch = kWindowBetweenHosts;
   route.window = starts_with_ring ? std::max(kWindowBetweenHosts / per_host, kSegmentsForOverlap) : 1;
   return route;

@@ -5,6 +5,7 @@
 #include "plans/checked_call.h"
 #include "plans/paper_group.h"
 #include "plans/random_shapes.h"
+#include "support/known_fault.h"
 
 namespace taketurns::collective {
 namespace {
@@ -150,10 +151,10 @@ TEST_P(EveryReduction, AveragesWithoutOverflow) {
 }
 
 /// The most bytes that leave any run of `length` hosts that begins at a multiple of `stride`, over a ring's.
-double outflow_over_ring(int hosts, int per_host, size_t size, int length, int stride) {
+double outflow_over_ring(int hosts, int per_host, size_t size, int length, int stride, const Site& path = kUsualPath) {
   const std::vector<int> placement = even_placement(hosts, per_host);
   const auto data = std::make_unique_for_overwrite<std::byte[]>(size);
-  const PaperGroup group(placement, kUsualPath, [&](const Planner& planner, int) {
+  const PaperGroup group(placement, path, [&](const Planner& planner, int) {
     return planner.all_reduce({data.get(), size}, DataType::float32, Reduction::sum);
   });
   size_t most = 0;
@@ -175,6 +176,33 @@ TEST(Plans, SendAboutAsMuchThroughEachNicAsARing) {
     for (const size_t size : {300'000, 4'000'000, 9'000'000, 60'000'000})
       EXPECT_LT(outflow_over_ring(hosts, 2, size, 1, 1), hosts == 64 ? 1.01 : 1.15) << hosts << " hosts, " << size;
   }
+}
+
+TEST(Plans, SpreadADirectExchangeInUnequalRowsEvenly) {
+  for (int hosts = 17; hosts < 120; hosts += 2) {
+    for (const size_t size : {8'000'000, 23'000'000}) {
+      const Site long_path{.round_trip_us = 4000, .megabits_per_second = 400'000};
+      EXPECT_LT(outflow_over_ring(hosts, 1, size, 1, 1, long_path), 1.1) << hosts << " hosts, " << size;
+    }
+  }
+}
+
+TEST(Plans, OpenBugAnAllGatherInUnequalRowsLoadsOneNicMore) {
+  constexpr size_t kBlock = 100'000;
+  double worst = 0;
+  for (int hosts = 17; hosts < 60; ++hosts) {
+    std::vector<std::byte> data(hosts * kBlock);
+    const std::vector<Output> blocks = split_evenly(Output(data), hosts);
+    const PaperGroup group(even_placement(hosts, 1), {.round_trip_us = 4000, .megabits_per_second = 400'000},
+                           [&](const Planner& planner, int rank) { return planner.all_gather(blocks[rank], blocks); });
+    for (const Plan& plan : group.plans) {
+      size_t bytes = 0;
+      plan.for_each_step([&](const Step& step) { bytes += step.kind == Step::Kind::send ? step.size : 0; });
+      worst = std::max(worst, static_cast<double>(bytes) / static_cast<double>(kBlock * (hosts - 1)));
+    }
+  }
+  EXPECT_LT(worst, 1.25);
+  expect_known_fault(worst > 1.15, std::to_string(worst) + " times its part");
 }
 
 TEST(Plans, SendNoMoreOutOfARackThanARingIfTheyAreLarge) {
