@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/despite_exceptions.h"
+
 namespace taketurns {
 namespace {
 
@@ -55,13 +57,21 @@ std::unique_ptr<SharedReactor> Shards::start_shard() {
   EndpointOptions options = options_;
   options.listen = home_.address().with_port(0);
   try {
-    return std::make_unique<SharedReactor>(options, shared_);
+    auto shard = std::make_unique<SharedReactor>(options, shared_);
+    shard->use(Access::read, [&](Access&) { shard->on_exception([this](const auto&) { stop_home(); }); });
+    return shard;
   } catch (const Error& error) {
     record_at_home({.level = LogLevel::warning,
                     .kind = EventKind::session,
                     .message = fmt::format("a shard cannot start, which lowers the top rate: {}", error.what())});
     return nullptr;
   }
+}
+
+void Shards::stop_home() noexcept {
+  if (!fails_together_) return;
+  despite_exceptions(
+      [&, thrown = std::current_exception()] { home_.post([thrown] { std::rethrow_exception(thrown); }); });
 }
 
 void Shards::record_at_home(const LogEvent& event) {

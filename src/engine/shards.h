@@ -26,6 +26,8 @@ class Shards {
   /// Starts a shard at its first use. If it cannot start, the home takes its place for good.
   SharedReactor& at(int index);
   const SharedState& shared() const { return *shared_; }
+  /// From now on, an exception that stops any shard stops the home too.
+  void fail_together() { fails_together_ = true; }
 
   /// The flows of all shards to one endpoint count as one.
   Statistics statistics();
@@ -33,6 +35,7 @@ class Shards {
 
  private:
   std::unique_ptr<SharedReactor> start_shard();
+  void stop_home() noexcept;
   void record_at_home(const LogEvent& event);
   std::vector<SharedReactor*> started_others();
 
@@ -41,6 +44,7 @@ class Shards {
   const std::shared_ptr<SharedState> shared_;
   SharedReactor home_;
   std::vector<std::atomic<SharedReactor*>> by_index_;
+  std::atomic<bool> fails_together_ = false;
   std::mutex mutex_;  // It guards the rest.
   std::vector<std::unique_ptr<SharedReactor>> others_;
   bool is_closed_ = false;

@@ -1,7 +1,6 @@
 #include "group/callback_name.h"
 
 #include <algorithm>
-#include <list>
 #include <utility>
 
 #include "group/group_state.h"
@@ -10,41 +9,44 @@
 namespace taketurns::collective {
 namespace {
 
-/// A callback's position among those of its thread that have not finished.
+/// A callback's position among the unfinished ones of its thread, and among those of its group on any thread.
 class Turn {
  public:
-  /// The last one of the calling thread, or else the one just before `next`.
-  explicit Turn(const Turn* next) : queue_(next != nullptr ? next->queue_ : own_queue()) {
-    const std::lock_guard lock(queue_->mutex);
-    entry_ = queue_->turns.insert(next != nullptr ? next->entry_ : queue_->turns.end(), this);
+  /// The last of both, or else the one just before `next`.
+  Turn(const GroupState& group, const Turn* next)
+      : queues_(next != nullptr ? next->queues_ : std::array{own_queue(), group.callbacks}) {
+    std::list<const void*> nodes(queues_.size(), this);
+    for (size_t index = 0; index < queues_.size(); ++index) {
+      CallbackQueue& queue = *queues_[index];
+      const std::lock_guard lock(queue.mutex);
+      entries_[index] = nodes.begin();
+      queue.turns.splice(next != nullptr ? next->entries_[index] : queue.turns.end(), nodes, nodes.begin());
+    }
   }
   Turn(const Turn&) = delete;
   ~Turn() {
-    if (!queue_->home.is_current()) return;
-    const std::lock_guard lock(queue_->mutex);
-    queue_->turns.erase(entry_);
+    for (size_t index = 0; index < queues_.size() && queues_[index]->home.is_current(); ++index) {
+      const std::lock_guard lock(queues_[index]->mutex);
+      queues_[index]->turns.erase(entries_[index]);
+    }
   }
 
   bool is_first() const {
-    const std::lock_guard lock(queue_->mutex);
-    return queue_->turns.front() == this;
+    return std::ranges::all_of(queues_, [this](const auto& queue) {
+      const std::lock_guard lock(queue->mutex);
+      return queue->turns.front() == this;
+    });
   }
 
  private:
-  struct Queue {
-    HomeProcess home;
-    std::mutex mutex;
-    std::list<const Turn*> turns;
-  };
-
-  static std::shared_ptr<Queue> own_queue() {
-    thread_local std::shared_ptr<Queue> queue;
-    if (!queue || !queue->home.is_current()) queue = std::make_shared<Queue>();
+  static std::shared_ptr<CallbackQueue> own_queue() {
+    thread_local std::shared_ptr<CallbackQueue> queue;
+    if (!queue || !queue->home.is_current()) queue = std::make_shared<CallbackQueue>();
     return queue;
   }
 
-  std::shared_ptr<Queue> queue_;
-  std::list<const Turn*>::iterator entry_;
+  std::array<std::shared_ptr<CallbackQueue>, 2> queues_;
+  std::array<std::list<const void*>::iterator, 2> entries_;
 };
 
 struct Name {
@@ -109,7 +111,7 @@ Name next_name(const std::shared_ptr<GroupState>& group, CallbackKind kind) {
 std::function<void()> named_callback(const std::shared_ptr<GroupState>& group, CallbackKind kind,
                                      std::function<void()> action) {
   if (!group->home.is_current()) return action;
-  auto turn = std::make_shared<Turn>(Running::current != nullptr ? Running::current->turn.get() : nullptr);
+  auto turn = std::make_shared<Turn>(*group, Running::current != nullptr ? Running::current->turn.get() : nullptr);
   return [name = next_name(group, kind), turn = std::move(turn), action = std::move(action)]() mutable {
     Running running(name, std::move(turn));
     action();

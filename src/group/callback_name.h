@@ -1,13 +1,16 @@
 // How ranks check that the same callback has started a collective on each.
 //
-// Callbacks run in another order on each rank, so all depends on the order in which a thread attached them. One that a
+// Callbacks run in another order on each rank, so all depends on the order in which they were attached. One that a
 // callback attaches counts as coming just before the rest of that callback. Two ranks' calls agree if neither callback
 // has overtaken an earlier one, or else if both have the same name.
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
+#include <mutex>
 
+#include "os/home_process.h"
 #include "plan/signature.h"
 
 namespace taketurns::collective {
@@ -16,6 +19,13 @@ struct GroupState;
 
 enum class CallbackKind : uint8_t { of_collective, of_message, notification };
 inline constexpr size_t kCallbackKinds = 3;
+
+/// Callbacks that have not finished, in the order in which they were attached.
+struct CallbackQueue {
+  HomeProcess home;
+  std::mutex mutex;
+  std::list<const void*> turns;
+};
 
 /// Wraps a callback that the calling thread attaches now to an operation of this group.
 std::function<void()> named_callback(const std::shared_ptr<GroupState>& group, CallbackKind kind,

@@ -81,6 +81,7 @@ GroupEndpoint::State::State(const GroupEndpointOptions& options)
   if (options.settings.shared_memory.value_or(true)) environment_.host_id = collective::host_id();
   environment_.queue_budget = options.settings.queue_budget;
   environment_.dealer = &dealer_;
+  shards_.fail_together();
   environment_.lobby.set_archive(collective::archive_for(options.key));
   reactor_.use(Access::read, [&](Access&) {
     reactor_.on_refusal([this](const Address& peer) { record_refusal(peer); });

@@ -23,6 +23,7 @@ struct GroupState {
   std::atomic<size_t> operations_not_done = 0;
   std::atomic<bool> is_closed = false;
   std::array<std::atomic<uint64_t>, kCallbackKinds> chains_begun{};  // By the kind of their first callback.
+  const std::shared_ptr<CallbackQueue> callbacks = std::make_shared<CallbackQueue>();
 
   // These are used only with the endpoint locked.
   bool is_open = false;

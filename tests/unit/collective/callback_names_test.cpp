@@ -67,6 +67,12 @@ TEST_F(CallbackNames, TellTwoReceivesApart) {
   expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
 }
 
+TEST_F(CallbackNames, TellApartTwoThatDifferentThreadsHaveAttached) {
+  for (const int tag : {0, 1})
+    in_own_threads([&](int rank) { group(rank).receive({}, 1 - rank, tag).on_done(sums[rank][tag].in(group(rank))); });
+  expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
+}
+
 TEST_F(CallbackNames, TellApartTwoThatACallbackHasAttached) {
   in_own_threads([&](int rank) {
     const Operation barrier = group(rank).barrier();

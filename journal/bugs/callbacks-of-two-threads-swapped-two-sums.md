@@ -1,0 +1,21 @@
+# Callbacks that two threads had attached swapped two sums
+
+## Found by
+
+The tester of the core.
+
+## How it showed
+
+Two tasks each attached a callback to a receive. The messages came in different orders, and the callbacks' sums were swapped with no error (`groups/callbacks-that-two-threads-attach-swap-two-sums`).
+
+## Cause
+
+Names were compared only if a callback had overtaken an earlier one of its own thread.
+
+## Fix
+
+They are also compared if it has overtaken an earlier one of its group.
+
+## Test
+
+`CallbackNames.TellApartTwoThatDifferentThreadsHaveAttached`.
