@@ -92,9 +92,10 @@ void Communicator::abort(std::string_view reason) {
   membership_.fail(Error(ErrorCode::aborted, fmt::format("{} aborted the group: {}", membership_.name(rank_), reason)));
 }
 
-// A message that a change has doomed must not abort the collectives that the change lets finish.
+// A message that a change has doomed must not abort the collectives that the change lets finish. And the error
+// that has stopped this rank, such as its exclusion, may not be true of the others.
 void Communicator::fail(const Error& error) {
-  if (!LastCalls::is_doom(error)) membership_.fail(error);
+  if (!stopped_ && !LastCalls::is_doom(error)) membership_.fail(error);
 }
 
 void Communicator::fail_locally(const Error& error) {
@@ -188,6 +189,12 @@ void Communicator::skip(std::function<void(const Succession::Outcome&)> on_outco
     on_skipped_ = nullptr;
     report();
   });
+}
+
+void Communicator::give_up_on_newcomer(int rank) {
+  succession_.give_up_on(rank);
+  membership_.fail(
+      {ErrorCode::peer_silent, membership_.name(rank) + " has stopped asking to join, and its port is closed", {rank}});
 }
 
 void Communicator::on_outcome(const Succession::Outcome& outcome) {

@@ -55,6 +55,7 @@ class Communicator {
   /// change() may follow.
   void skip(std::function<void(const Succession::Outcome&)> on_outcome, std::function<void()> on_joined_elsewhere);
   void give_up_change(const Error& error) { succession_.withdraw(error); }
+  void give_up_on_newcomer(int rank);
   size_t applicants() const { return succession_.own_applicants(); }
   /// `on_closed` is posted within two seconds, when every operation has been finished. The endpoint goes on telling
   /// ranks that are cut off or late.

@@ -196,6 +196,7 @@ void EagerExchange::remind(const Call& call) {
   for (const int peer : pattern_.sources) {
     if (call.barrier_->awaits(peer)) awaited.insert(peer);
   }
+  for (const int peer : awaited) membership_.keep_in_sight(peer);
   for (const auto& [peer, link] : call.links_) {
     if (link.missing > 0 || (link.signature.expected > 0 && call.tokens_sent_.empty())) awaited.insert(peer);
   }

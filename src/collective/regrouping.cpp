@@ -86,12 +86,8 @@ void Regrouping::open(const Succession::Next& next) {
           .on_settled =
               [this](const std::vector<uint64_t>& ids) { report([=, this] { callbacks_.on_settled(ids); }); }},
       &next.charter);
-  const Blob charter = next.to_welcome.empty() ? Blob() : encode(next.charter);
-  for (const auto& [rank, newcomer] : next.to_welcome) {
-    joined_.communicator->membership().watch(rank);
-    environment_.lobby.registry().welcome(newcomer, rank, charter);
-    environment_.monitor.links().persist(newcomer.profile.card.id, joined_.communicator->membership().roster().silence);
-  }
+  welcomes_.emplace(environment_, next, joined_.communicator->membership(),
+                    std::bind_front(&Communicator::give_up_on_newcomer, joined_.communicator));
   if (!next.charter.absentees.empty()) joined_.communicator->abort("a member has given the change up");
 }
 
@@ -102,6 +98,7 @@ void Regrouping::report(std::function<void()> call) {
 }
 
 void Regrouping::end(const std::variant<Joined, Error>& result) {
+  welcomes_.reset();
   if (on_end_) std::exchange(on_end_, nullptr)(result);
 }
 

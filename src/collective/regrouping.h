@@ -2,6 +2,7 @@
 
 #include "collective/communicator.h"
 #include "membership/application.h"
+#include "membership/welcomes.h"
 
 namespace taketurns::collective {
 
@@ -51,7 +52,8 @@ class Regrouping {
   std::optional<Application> application_;
   std::optional<Succession::Outcome> outcome_;
   std::list<Communicator> generations_;
-  bool is_probation_ = false;  // As Charter::is_probation(), for the latest of those.
+  std::optional<Welcomes> welcomes_;
+  bool is_probation_ = false;  // As Charter::is_probation(), for the latest generation.
   Joined joined_{};
   std::vector<std::function<void()>> reports_;
   Time last_try_ = kNever;  // A join that fails after this is not followed by another.

@@ -23,13 +23,23 @@ Agreement::Agreement(int rank, int size, Standing standing)
 void Agreement::request(const Request& request) {
   assert(request.progress.passed <= request.progress.held);
   is_ready_ = true;
-  for (const int rank : ranks_in(request.unreached)) known_.add_cut({rank_, static_cast<uint32_t>(rank)});
+  add_cuts(request.unreached);
+  known_.doubted |= request.doubted;
   known_.ready.set(rank_);
   known_.excluded |= request.excluded;
   known_.progress.merge(request.progress);
   if (request.is_provisional) return;
   known_.asked.set(rank_);
   known_.wanted = std::min(known_.wanted, request.newcomers);
+}
+
+void Agreement::on_rechecked(const RankSet& unreached) {
+  add_cuts(unreached);
+  known_.rechecked.set(rank_);
+}
+
+void Agreement::add_cuts(const RankSet& unreached) {
+  for (const int rank : ranks_in(unreached)) known_.add_cut({rank_, static_cast<uint32_t>(rank)});
 }
 
 void Agreement::set_applicants(const std::vector<Newcomer>& applicants) {
@@ -55,7 +65,7 @@ bool Agreement::awaits_clearance() const { return !known_.is_accepting() && has_
 
 RankSet Agreement::awaited() const {
   const uint32_t leader = lowest_of(present());
-  return leader == rank_ ? present() & ~known_.votes : RankSet().set(leader);
+  return leader == rank_ ? (present() & ~known_.votes) | rechecking() : RankSet().set(leader);
 }
 
 void Agreement::advance() {
@@ -95,7 +105,7 @@ std::optional<Decision> Agreement::make_proposal() const {
   std::vector<Newcomer> newcomers = known_.applicants;
   std::erase_if(newcomers, std::mem_fn(&Newcomer::is_silent));
   const size_t wanted = (present() & ~known_.asked).any() ? 0 : known_.wanted;
-  if (late().any() || (!known_.is_impatient && newcomers.size() < wanted)) return std::nullopt;
+  if (late().any() || rechecking().any() || (!known_.is_impatient && newcomers.size() < wanted)) return std::nullopt;
   newcomers.resize(std::min<size_t>(newcomers.size(), wanted));
   return Decision{without_cuts(present(), known_.cuts, standing_), newcomers, known_.progress.held};
 }

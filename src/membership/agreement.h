@@ -25,12 +25,14 @@ class Agreement {
     /// The join has failed, and no program has asked. That counts only if no rank has joined, and is otherwise
     /// followed by the program's own request.
     bool is_provisional = false;
+    RankSet doubted;  // As in Knowledge.
   };
 
   Agreement(int rank, int size, Standing standing = {});
 
   // Follow any of these with advance().
   void request(const Request& request);
+  void on_rechecked(const RankSet& unreached);
   void hear(const Knowledge& other) { known_.merge(other); }
   void exclude(const RankSet& ranks) { known_.excluded |= ranks; }
   /// This may be wrong.
@@ -71,6 +73,8 @@ class Agreement {
   bool is_majority(const RankSet& ranks, const RankSet& discounted) const;
   bool has_quorum() const { return is_majority(known_.voters, known_.left | known_.cleared); }
   bool has_all_votes() const { return known_.voters == present() && known_.votes == known_.voters; }
+  void add_cuts(const RankSet& unreached);
+  RankSet rechecking() const { return present() & known_.doubted & ~known_.rechecked; }
   void lead();
   std::optional<Decision> make_proposal() const;
   void vote();

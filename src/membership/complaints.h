@@ -12,7 +12,7 @@ class Complaints {
  public:
   /// An error has named the rank, or it was silent. That only says whom to probe before a vote.
   void suspect(int rank) { suspects_.insert(rank); }
-  /// This rank's own data does not reach the other, although probes do. No probe can disprove that.
+  /// This rank's own data does not reach the other, although probes do.
   void on_blocked(int rank) { blocked_.insert(rank); }
   /// Call it again and again while that is so, but has not yet lasted long enough to fail the group.
   void on_stalled(int rank, Time now) {

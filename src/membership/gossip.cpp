@@ -45,7 +45,8 @@ Gossip::Gossip(Environment& environment, const Roster& roster, const Charter& ch
 }
 
 Gossip::Headline Gossip::headline_of(const Knowledge& knowledge) {
-  return {knowledge.is_decided, knowledge.ballot, knowledge.proposed, knowledge.excluded.count()};
+  return {knowledge.is_decided, knowledge.ballot, knowledge.proposed,
+          knowledge.excluded.count() + knowledge.doubted.count()};
 }
 
 Gossip::Contact& Gossip::adopt(int rank) {
@@ -67,9 +68,9 @@ void Gossip::on_heard(int rank, Knowledge knowledge) {
   agreement_.hear(knowledge);
 }
 
-bool Gossip::has_reached(int rank, Time since) {
+Time Gossip::last_reached(int rank) {
   if (!contacts_.contains(rank)) subscription_.watch(rank, Watch::probe);
-  return environment_.monitor.links().contact(process_of(rank)).reached > since;
+  return environment_.monitor.links().contact(process_of(rank)).reached;
 }
 
 // The others warn only the witness that the charter names.

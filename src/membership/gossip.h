@@ -20,8 +20,8 @@ class Gossip {
          Agreement& agreement, std::function<void()> on_change);
 
   void on_heard(int rank, Knowledge knowledge);
-  /// Probes the rank from now on. Returns whether probes have passed both ways after that time.
-  bool has_reached(int rank, Time since);
+  /// Probes the rank from now on. Returns when probes last passed both ways.
+  Time last_reached(int rank);
   /// Tells the agreement which dead ranks' connections have ended without a warning.
   void clear_the_dead();
   /// Puts a warning ahead of the end of this process's connections with the ranks that it has voted without.

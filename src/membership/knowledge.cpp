@@ -34,7 +34,7 @@ void code(auto& codec, auto& self) {
                 std::max(self.ballot.leader, self.proposed.leader) < self.size &&
                 (!self.is_decided || self.is_accepting()));
   for (auto* set : {&self.ready, &self.asked, &self.excluded, &self.left, &self.dead, &self.voters, &self.cleared,
-                    &self.proposal.survivors, &self.votes}) {
+                    &self.proposal.survivors, &self.votes, &self.doubted, &self.rechecked}) {
     code_set(codec, *set, self.size);
   }
   for (auto* list : {&self.applicants, &self.proposal.newcomers}) code_list(codec, *list, kMaxNewcomers);
@@ -87,6 +87,8 @@ void Knowledge::merge(const Knowledge& other) {
   for (const Newcomer& applicant : other.applicants) add_applicant(applicant);
   is_impatient |= other.is_impatient;
   for (const Cut& cut : other.cuts) add_cut(cut);
+  doubted |= other.doubted;
+  rechecked |= other.rechecked;
   if (is_decided) return;
 
   const std::pair stage(ballot, is_accepting());
@@ -108,7 +110,8 @@ void Knowledge::merge(const Knowledge& other) {
 
 Blob encode(const Knowledge& knowledge) {
   const size_t newcomers = knowledge.applicants.size() + knowledge.proposal.newcomers.size();
-  Blob bytes(128 + 9 * size_t{knowledge.size} + 2 * sizeof(Newcomer) * newcomers + sizeof(Cut) * knowledge.cuts.size());
+  Blob bytes(128 + 11 * size_t{knowledge.size} + 2 * sizeof(Newcomer) * newcomers +
+             sizeof(Cut) * knowledge.cuts.size());
   Encoder output(bytes);
   code(output, knowledge);
   assert(output.ok());

@@ -100,6 +100,8 @@ struct Knowledge {
   bool is_impatient = false;  // Some rank waits for no further applicants.
   std::vector<Cut> cuts;      // In order.
   RankSet asked;              // Those of the ready whose requests are not provisional.
+  RankSet doubted;            // These are on the hosts of a cut. No proposal is made until all have probed again,
+  RankSet rechecked;          // as these have.
 
   bool is_accepting() const { return ballot.round > 0 && proposed == ballot; }
   void add_applicant(const Newcomer& applicant);

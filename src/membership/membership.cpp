@@ -133,6 +133,10 @@ void Membership::on_joined() {
   neighbours_.on_joined();
 }
 
+void Membership::keep_in_sight(int rank) {
+  if (has_seats_ && (has_deaths() || !neighbours_.unanswering().empty())) neighbours_.watch_briefly(rank);
+}
+
 void Membership::set_timeout(Duration timeout) {
   timeout_ = timeout;
   roster_.silence = std::min(silence_, timeout - inquiry_lead(timeout) / 2);
@@ -232,9 +236,31 @@ void Membership::on_stream_failed(int peer, const Error& error) {
   const std::optional<Farewell> farewell = find_farewell(error);
   if (farewell && std::holds_alternative<uint64_t>(*farewell)) record_departure(peer, std::get<uint64_t>(*farewell));
   if (has_left(peer)) return;
-  fail_after_grace(
-      farewell ? as_told_by(peer, std::get<Error>(*farewell))
-               : Error(error.code(), fmt::format("{} lost {}: {}", name(roster_.rank), name(peer), error.what())));
+  if (!farewell) {
+    const bool is_lost = error.code() != ErrorCode::system && error.code() != ErrorCode::message_too_large;
+    return fail_after_grace(
+        {error.code(), fmt::format("{} {} {}: {}", name(roster_.rank), is_lost ? "lost" : "has a failed stream with",
+                                   name(peer), error.what())});
+  }
+  const Error told = as_told_by(peer, std::get<Error>(*farewell));
+  const bool accuses = told.code() == ErrorCode::peer_silent && !told.failed_ranks().empty() &&
+                       told.failed_ranks().front() != peer && !has_died(told.failed_ranks().front());
+  if (!accuses || is_reached(peer)) return fail_after_grace(told);
+  // This rank may not have been watching the sender, and so cannot know yet whether that one is deaf.
+  if (!accusations_.try_emplace(peer, roster_.transport.awake() + PeerMonitor::kSilentAfter, told).second) return;
+  neighbours_.watch_briefly(peer);
+  check_accusations();
+}
+
+void Membership::check_accusations() {
+  const Time now = roster_.transport.awake();
+  if (pending_failure_ || failure_ || has_left(roster_.rank)) return;
+  for (const auto& [sender, accusation] : accusations_) {
+    const auto& [due, error] = accusation;
+    if (is_reached(sender) || has_died(error.failed_ranks().front())) return fail_after_grace(error);
+    if (now >= due) return fail_after_grace(deafness_of(sender, error));
+    timer_.fire_by(now + kGracePeriod);
+  }
 }
 
 void Membership::on_stream_stuck(int peer, bool has_opened) {
@@ -269,10 +295,13 @@ bool Membership::is_hearsay(int sender, const Error& error) const {
 Error Membership::as_told_by(int sender, const Error& error) const {
   const std::span<const int> blamed = error.failed_ranks();
   if (blamed.empty() || blamed.front() >= roster_.size()) return {error.code(), error.what()};
-  if (!is_hearsay(sender, error)) return error;
-  return {error.code(),
+  return is_hearsay(sender, error) ? deafness_of(sender, error) : error;
+}
+
+Error Membership::deafness_of(int sender, const Error& accusation) const {
+  return {accusation.code(),
           fmt::format("{} is cut off: it has not heard {}, and has missed the probes of {}", name(sender),
-                      name(blamed.front()), name(roster_.rank)),
+                      name(accusation.failed_ranks().front()), name(roster_.rank)),
           {sender}};
 }
 
@@ -339,6 +368,7 @@ void Membership::check_deadlines() {
     if (now < due) timer_.fire_by(due);
     if (now >= due && reached + PeerMonitor::kSilentAfter < due) subscription_.report_replaced(rank);
   }
+  check_accusations();
   if (pending_failure_) {
     const auto& [due, error] = *pending_failure_;
     now < due ? timer_.fire_by(due) : has_left(roster_.rank) ? void() : fail(error);

@@ -60,6 +60,8 @@ class Membership : public Attendance {
   /// Tells every rank that one of them will call no more than so many collectives.
   void limit_calls(uint64_t collectives);
   uint64_t call_limit() const { return call_limit_; }
+  /// Call it several times a second while a call waits for the rank. Those that watch it may have ended with it.
+  void keep_in_sight(int rank);
   Duration timeout() const { return timeout_; }
   void set_timeout(Duration timeout);
   /// Fails the group on every rank, unless it has failed already.
@@ -89,6 +91,7 @@ class Membership : public Attendance {
   bool is_hearsay(int sender, const Error& error) const;
   /// Returns the failure that another rank tells of, or blames that one if it is hearsay.
   Error as_told_by(int sender, const Error& error) const;
+  Error deafness_of(int sender, const Error& accusation) const;
   /// Such as "rank 3 at 10.0.0.4:7000".
   std::string describe(int rank) const;
   /// Explains why the rank has never answered.
@@ -109,6 +112,7 @@ class Membership : public Attendance {
   void on_stream_blocked(int peer, const std::string& cause);
   void on_notice(const Seat& seat, int sender, const Notice& notice);
   void on_farewell(int rank, const Farewell& farewell);
+  void check_accusations();
   void check_deadlines();
 
   void record_departure(int rank, uint64_t collectives);
@@ -131,9 +135,10 @@ class Membership : public Attendance {
   DeadlineTimer timer_;
   std::vector<Seat> seats_;
   bool has_seats_ = false;
-  std::map<int, uint64_t> limits_;     // How many collectives each dead rank can have finished.
-  std::map<int, Time> claims_;         // When each rank that another process claims counts as replaced.
-  Time refusing_until_ = Time::min();  // By then, such a process has been told.
+  std::map<int, uint64_t> limits_;                     // How many collectives each dead rank can have finished.
+  std::map<int, Time> claims_;                         // When each rank that another process claims counts as replaced.
+  Time refusing_until_ = Time::min();                  // By then, such a process has been told.
+  std::map<int, std::pair<Time, Error>> accusations_;  // By their senders, which have until then to answer a probe.
   std::optional<std::pair<Time, Error>> pending_failure_;
   std::optional<Error> failure_;
   uint64_t call_limit_ = UINT64_MAX;

@@ -105,6 +105,7 @@ struct Notice {
     late,       // `rank` has not called collective `number`.
     // These are for the endpoint's Registry. With a `code`, nothing follows.
     knowledge,  // It is for `rank` of the generation whose id is the envelope's `to`. The text is a Knowledge.
+    probe,      // The same, but the sender asks for the data of CutProbes.
     welcome,    // The newcomer whose ticket is `to` becomes `rank`. The text is a Charter from byte `number` on.
   };
 

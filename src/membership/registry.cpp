@@ -19,6 +19,7 @@ void Registry::on_message(PeerId sender, const Envelope& envelope) {
   const Voter voter(envelope.to, notice.rank);
   const auto rank = static_cast<int>(envelope.sender);
   if (const auto open = voters_.find(voter); open != voters_.end()) {
+    if (notice.kind == Notice::Kind::probe) return open->second.on_probe(sender, rank);
     if (const auto knowledge = parse_knowledge(std::as_bytes(std::span(notice.text))))
       open->second.on_knowledge(sender, rank, *knowledge);
   } else if (const auto last = last_knowledge_.find(voter); last != last_knowledge_.end() && notice.code == 0) {
@@ -40,6 +41,11 @@ uint64_t Registry::tell(const Voter& from, PeerId process, int rank, ByteSpan kn
                        encode(Envelope{.to = from.first,
                                        .sender = static_cast<uint32_t>(from.second),
                                        .notice = {Notice::Kind::knowledge, is_last, rank, 0, text_of(knowledge)}}));
+}
+
+uint64_t Registry::ask_for_data(const Voter& from, PeerId process, int rank) {
+  return monitor_.send(
+      process, encode(Envelope{from.first, 0, static_cast<uint32_t>(from.second), {Notice::Kind::probe, 0, rank}}));
 }
 
 Blob Registry::on_greeting(PeerId sender, const Address& from, bool is_reply, ByteSpan bytes) {
@@ -95,14 +101,16 @@ void Registry::forget(const Newcomer& applicant) {
   if (used_tickets_.size() > kMaxRemembered) used_tickets_.pop_front();
 }
 
-void Registry::welcome(const Newcomer& newcomer, int rank, ByteSpan charter) {
+uint64_t Registry::welcome(const Newcomer& newcomer, int rank, ByteSpan charter) {
+  uint64_t number = 0;
   for (size_t start = 0; start < charter.size(); start += kWelcomePart) {
     const ByteSpan part = charter.subspan(start, std::min(kWelcomePart, charter.size() - start));
     const bool is_last = start + part.size() == charter.size();
-    monitor_.send(newcomer.profile.card.id,
-                  encode(Envelope{.to = newcomer.ticket,
-                                  .notice = {Notice::Kind::welcome, is_last, rank, start, text_of(part)}}));
+    number = monitor_.send(newcomer.profile.card.id,
+                           encode(Envelope{.to = newcomer.ticket,
+                                           .notice = {Notice::Kind::welcome, is_last, rank, start, text_of(part)}}));
   }
+  return number;
 }
 
 void Registry::on_welcome(PeerId sender, const Envelope& envelope) {

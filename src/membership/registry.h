@@ -19,6 +19,7 @@ class Registry {
     std::function<void(PeerId process, int sender, const Knowledge&)> on_knowledge;
     std::optional<std::string> name;                // That of its group.
     std::function<std::optional<Profile>()> refer;  // As JoinAnswer::referral.
+    std::function<void(PeerId process, int sender)> on_probe = [](PeerId, int) {};
   };
 
   struct ApplicantCallbacks {
@@ -44,11 +45,13 @@ class Registry {
   void leave(const Voter& voter, Blob last = {});
   /// Returns as PeerMonitor::send(). A voter's last knowledge is never replied to.
   uint64_t tell(const Voter& from, PeerId process, int rank, ByteSpan knowledge, bool is_last);
+  uint64_t ask_for_data(const Voter& from, PeerId process, int rank);
 
   /// Those that are still asking for the group of this name.
   std::vector<Applicant> applicants(const std::string& name);
   void forget(const Newcomer& applicant);
-  void welcome(const Newcomer& newcomer, int rank, ByteSpan charter);
+  /// Returns as PeerMonitor::send().
+  uint64_t welcome(const Newcomer& newcomer, int rank, ByteSpan charter);
 
   /// A number that this endpoint has never used.
   uint64_t take_ticket() { return ++last_ticket_; }

@@ -17,8 +17,6 @@ using Status = Agreement::Status;
 /// The end of a dead rank's connection may come after the news of its death, but is sent twice more within this time.
 constexpr Duration kTimeToClear = std::chrono::milliseconds(2500);
 constexpr size_t kMaxRunsOfRivals = 8;
-/// A rank that has been silent for long gets five probes within this time.
-constexpr Duration kTimeToProbe = std::chrono::seconds(1);
 
 Standing standing_in(const Charter& charter) {
   Standing standing{.cut_before = charter.cut_before};
@@ -36,7 +34,9 @@ Standing standing_in(const Charter& charter) {
 Succession::Ballots::Ballots(Succession& owner, const Roster& roster)
     : agreement(roster.rank, roster.size(), standing_in(owner.charter_)),
       gossip(owner.environment_, roster, owner.charter_, owner.options_.trust_closed_ports, agreement,
-             [&owner] { owner.review(); }) {}
+             [&owner] { owner.review(); }),
+      probes(owner.environment_, roster, owner.charter_, gossip, [&owner] { owner.review(); }),
+      blame(roster, owner.charter_, agreement, probes) {}
 
 Succession::Succession(Environment& environment, Membership& membership, const GroupOptions& options,
                        const Charter* charter, Callbacks callbacks)
@@ -60,8 +60,9 @@ Succession::~Succession() {
 void Succession::enter(uint64_t id) {
   has_entered_ = true;
   charter_.id = id;
-  environment_.lobby.registry().enter({id, roster_.rank}, {std::bind_front(&Succession::on_knowledge, this),
-                                                           roster_.name, std::bind_front(&Succession::referral, this)});
+  environment_.lobby.registry().enter(
+      {id, roster_.rank}, {std::bind_front(&Succession::on_knowledge, this), roster_.name,
+                           std::bind_front(&Succession::referral, this), std::bind_front(&Succession::on_probe, this)});
 }
 
 // The first rank's seat is in no other group. That of a group of one has no serial.
@@ -104,11 +105,23 @@ Succession::Ballots& Succession::engage() {
   return *ballots_;
 }
 
+bool Succession::is_other_rank(PeerId process, int rank) const {
+  return rank < roster_.size() && rank != roster_.rank && card_of(rank).id == process;
+}
+
 void Succession::on_knowledge(PeerId process, int sender, const Knowledge& knowledge) {
-  if (std::cmp_not_equal(knowledge.size, roster_.size()) || sender >= roster_.size() || sender == roster_.rank) return;
-  Gossip& gossip = engage().gossip;
-  if (card_of(sender).id == process) gossip.on_heard(sender, knowledge);
+  if (std::cmp_not_equal(knowledge.size, roster_.size()) || !is_other_rank(process, sender)) return;
+  engage().gossip.on_heard(sender, knowledge);
   timer_.fire_by(roster_.transport.awake());
+}
+
+void Succession::on_probe(PeerId process, int sender) {
+  if (is_other_rank(process, sender)) engage().probes.on_request(sender);
+}
+
+void Succession::give_up_on(int rank) {
+  if (has_entered_) engage().agreement.on_dead(rank);
+  on_change();
 }
 
 PeerCard Succession::card_of(int rank) const {
@@ -156,11 +169,12 @@ void Succession::review() {
       end(Error(failure->code(), fmt::format("a group that never joined has no next generation: {}", failure->what())));
     return;
   }
-  auto& [agreement, gossip] = engage();
+  auto& [agreement, gossip, probes, blame] = engage();
   callbacks_.on_progress(agreement.knowledge().progress);
   if (!membership_.has_seats() && charter_.members[0].previous && agreement.knowledge().left.any())
     membership_.fail({ErrorCode::aborted, "a member has given the change up"});
   tell_agreement();
+  blame.recheck();
   const std::optional<Error> overdue = is_ready_ ? check_deadlines() : std::nullopt;
   agreement.advance();
   gossip.warn_bypassed();
@@ -171,7 +185,6 @@ void Succession::review() {
   gossip.spread();
   if (!on_lapse_ || agreement.knowledge().progress.passed == 0) return;
   request_.reset();
-  probing_since_.reset();
   is_ready_ = false;
   std::exchange(on_lapse_, nullptr)();
 }
@@ -182,38 +195,18 @@ void Succession::tell_agreement() {
   for (const int rank : membership_.said_goodbye()) agreement.on_left(rank);
   ballots_->gossip.clear_the_dead();
   if (!request_) return;
-  const std::optional<Progress> progress = is_ready_ ? std::nullopt : callbacks_.own_progress();
-  if (const std::optional<RankSet> unreached = progress ? probe_suspects() : std::nullopt) {
-    is_ready_ = true;
-    ready_since_ = roster_.transport.awake();
-    RankSet excluded;
-    for (const int rank : request_->excluded) excluded.set(rank);
-    agreement.request(
-        {*progress, excluded, static_cast<uint32_t>(request_->newcomers), *unreached, on_lapse_ != nullptr});
-  }
-  if (request_->newcomers > 0) agreement.set_applicants(applicants());
-}
-
-// A cut lies between hosts, so the other ranks of a suspect's host are probed too. They count only if it does.
-std::optional<RankSet> Succession::probe_suspects() {
-  const Time now = roster_.transport.awake();
-  const Time since = *(probing_since_ = probing_since_.value_or(now));
-  RankSet others = ballots_->agreement.present().reset(roster_.rank);
-  for (const int rank : request_->excluded) others.reset(rank);
-  RankSet unreached;
-  for (const int suspect : membership_.complaints().suspects()) {
-    if (!others[suspect] || ballots_->gossip.has_reached(suspect, since)) continue;
-    for (const int rank : ranks_in(others)) {
-      if (roster_.members[rank].host == roster_.members[suspect].host && !ballots_->gossip.has_reached(rank, since))
-        unreached.set(rank);
+  if (const std::optional<Progress> progress = is_ready_ ? std::nullopt : callbacks_.own_progress()) {
+    Agreement::Request request{.progress = *progress,
+                               .newcomers = static_cast<uint32_t>(request_->newcomers),
+                               .is_provisional = on_lapse_ != nullptr};
+    for (const int rank : request_->excluded) request.excluded.set(rank);
+    if (const auto complete = ballots_->blame.accuse(membership_.complaints(), request)) {
+      is_ready_ = true;
+      ready_since_ = roster_.transport.awake();
+      agreement.request(*complete);
     }
   }
-  if (const Time due = since + kTimeToProbe + roster_.transport.patience(); unreached.any() && now < due) {
-    timer_.fire_by(due);
-    return std::nullopt;
-  }
-  for (const int rank : membership_.complaints().blocked()) unreached.set(rank);
-  return unreached;
+  if (request_->newcomers > 0) agreement.set_applicants(applicants());
 }
 
 void Succession::limit_wait_for_clearance() {
@@ -263,14 +256,18 @@ Succession::Next Succession::next() const {
       if (decision.survivors[end]) next.charter.cut_before.set(new_rank(static_cast<int>(end)));
     }
   }
+  RankSet blocked = charter_.blocked_before;
+  for (const int other : membership_.complaints().blocked()) blocked.set(other);
+  for (const int other : ranks_in(blocked & decision.survivors)) next.charter.blocked_before.set(new_rank(other));
   next.options = next.charter.options_for(rank, options_);
   next.options.timeout = membership_.timeout();
   const std::vector<Newcomer> asking = applicants();
   for (int index = 0; index < std::ssize(decision.newcomers); ++index) {
     const Newcomer& newcomer = decision.newcomers[index];
-    if (rank == 0 || rank == survivors - 1 || std::cmp_equal(newcomer.sponsor, roster_.rank) ||
-        std::ranges::any_of(asking, std::bind_front(&Newcomer::is, newcomer)))
-      next.to_welcome.emplace_back(survivors + index, newcomer);
+    const bool has_asked = std::cmp_equal(newcomer.sponsor, roster_.rank) ||
+                           std::ranges::any_of(asking, std::bind_front(&Newcomer::is, newcomer));
+    if (rank == 0 || rank == survivors - 1 || has_asked)
+      next.to_welcome.push_back({survivors + index, newcomer, has_asked});
   }
   return next;
 }
@@ -309,7 +306,10 @@ void Succession::withdraw(const Error& error) {
 
 void Succession::end(const Outcome& outcome) {
   has_ended_ = true;
-  if (ballots_) ballots_->gossip.finish();
+  if (ballots_) {
+    ballots_->gossip.finish();
+    ballots_->probes.close();
+  }
   if (std::exchange(has_entered_, false)) {
     Knowledge last{.size = static_cast<uint32_t>(roster_.size())};
     last.left.set(roster_.rank);

@@ -2,7 +2,7 @@
 
 #include <variant>
 
-#include "membership/gossip.h"
+#include "membership/blame.h"
 #include "membership/membership.h"
 
 namespace taketurns::collective {
@@ -11,11 +11,17 @@ namespace taketurns::collective {
 /// until this rank asks for a change, or hears that another has.
 class Succession {
  public:
+  struct Arrival {
+    int rank;
+    Newcomer newcomer;
+    bool has_asked;  // It has asked this very rank.
+  };
+
   /// This rank's place in the next generation.
   struct Next {
     Charter charter;
     GroupOptions options;
-    std::vector<std::pair<int, Newcomer>> to_welcome;  // Each has its new rank.
+    std::vector<Arrival> to_welcome;
   };
   using Outcome = std::variant<Next, Error>;
 
@@ -41,6 +47,8 @@ class Succession {
   void request_provisionally(std::function<void()> on_lapse);
   /// A change that this rank has asked for goes ahead with the newcomers that it has.
   void stop_awaiting_newcomers();
+  /// The next generation need not wait for the rank.
+  void give_up_on(int rank);
   /// This rank takes no further part, and ends with this error unless it has ended.
   void withdraw(const Error& error);
 
@@ -57,6 +65,8 @@ class Succession {
 
     Agreement agreement;
     Gossip gossip;
+    CutProbes probes;
+    Blame blame;
   };
 
   void enter(uint64_t id);
@@ -65,10 +75,10 @@ class Succession {
   std::optional<Profile> referral() const;
   Ballots& engage();
   void on_knowledge(PeerId process, int sender, const Knowledge& knowledge);
+  void on_probe(PeerId process, int sender);
+  bool is_other_rank(PeerId process, int rank) const;
   void review();
   void tell_agreement();
-  /// Returns the ranks that this one cannot reach, once its probes have had their time.
-  std::optional<RankSet> probe_suspects();
   /// Returns the error to give up with, if it is time for that.
   std::optional<Error> check_deadlines();
   void limit_wait_for_clearance();
@@ -88,7 +98,6 @@ class Succession {
   std::optional<ChangeOptions> request_;
   std::function<void()> on_lapse_;  // It is set while that is provisional.
   Time ready_since_{};
-  std::optional<Time> probing_since_;
   std::optional<Time> clearance_due_;
   bool has_entered_ = false;
   bool is_ready_ = false;

@@ -74,6 +74,8 @@ class Plausible {
     made.proposal = {set(), newcomers(), number()};
     made.votes = set();
     made.asked = set();
+    made.doubted = set();
+    made.rechecked = set() & set();
     made.cuts = {{number(), number()}};
     made.is_decided = made.is_accepting() && number(1) == 1;
     return made;
@@ -155,6 +157,7 @@ void play(FuzzedDataProvider input) {
       Process& process = *processes[from];
       Registry& registry = process.environment.lobby.registry();
       if (kind == 0 && have_asked.insert(from).second) process.regrouping.change(&*process.first, {.newcomers = to});
+      if (kind == 1) registry.ask_for_data({id, draw.number()}, to + 1, to);
       if (kind >= 2) registry.tell({id, from}, to + 1, to, encode(draw.knowledge()), kind == 3);
     });
   }

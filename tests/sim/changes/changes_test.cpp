@@ -1,6 +1,5 @@
 // Shrinking and growing, in chosen cases.
 #include "changes/expectations.h"
-#include "membership/cuts.h"
 
 namespace taketurns::collective {
 namespace {
@@ -289,105 +288,6 @@ TEST(Shrink, ALargeGroupOutlivesTheLossOfAThird) {
   for (const int host : lost) expect_error(job, host, ErrorCode::no_quorum, "no quorum");
 }
 
-TEST(Shrink, ARankThatIsDeafOrMuteTakesNoOtherWithIt) {
-  for (const int victim : {0, 2}) {
-    for (const bool is_deaf : {true, false}) {
-      ElasticJob job(5);
-      job.pass(1s);
-      job.is_cut = [=](int from, int to) { return (is_deaf ? to : from) == victim; };
-      job.pass(8s);
-      expect_one_group(job, all_but(5, {victim}));
-      EXPECT_TRUE(job.career(victim).error);
-    }
-  }
-}
-
-TEST(Shrink, OfTwoRanksThatCannotReachEachOtherOneIsLeftOut) {
-  ElasticJob job(5);
-  job.pass(1s);
-  job.cut(1, 2);
-  job.pass(12s);
-  expect_one_group(job, all_but(5, {job.career(1).error ? 1 : 2}));
-}
-
-void expect_blame(const ElasticJob& job, int victim) {
-  for (const int host : all_but(job.size(), {victim})) {
-    const std::span<const int> ranks = job.career(host).stays.at(0).failure.value().failed_ranks();
-    EXPECT_THAT(std::vector(ranks.begin(), ranks.end()), ElementsAre(victim)) << host;
-  }
-}
-
-// TCP connections time out before the default silence, so such a rank has none by then.
-TEST(Shrink, NobodyBelievesTheDeathsThatADeafRankReports) {
-  for (uint64_t seed = 1; seed <= 12; ++seed) {
-    SCOPED_TRACE(seed);
-    ElasticJob job(4, seed, 5s, false);
-    job.pass(1s);
-    job.is_cut = [](int, int to) { return to == 3; };
-    job.pass(10s);
-    expect_one_group(job, {0, 1, 2});
-    expect_blame(job, 3);
-  }
-}
-
-TEST(Shrink, KeepsEveryRankIfTheCutHasBeenMended) {
-  for (uint64_t seed = 1; seed <= 12; ++seed) {
-    SCOPED_TRACE(seed);
-    ElasticJob job(4, seed, 5s, seed % 2 == 0);
-    job.delay = [](int) { return 3s; };
-    job.pass(1s);
-    job.separate({3});
-    job.pass(6500ms);
-    job.separate({});
-    job.pass(5s);
-    expect_one_group(job, {0, 1, 2, 3});
-    expect_blame(job, 3);
-  }
-}
-
-TEST(Shrink, DropsARankWhoseLinkPassesProbesButNoData) {
-  for (const int victim : {0, 3}) {
-    for (const bool is_both_ways : {false, true}) {
-      ElasticJob job(4);
-      job.count = 100'000;
-      job.pass(1s);
-      job.passes = [=](const sim::Datagram& datagram) {
-        const bool is_hit =
-            std::cmp_equal(datagram.to, victim) || (is_both_ways && std::cmp_equal(datagram.from, victim));
-        return !is_hit || datagram.bytes.size() < 450;
-      };
-      job.pass(10s);
-      expect_one_group(job, all_but(4, {victim}));
-    }
-  }
-}
-
-// One stalled stream does not say which of its ends is at fault, but a second one does.
-TEST(Shrink, ARankWhoseOwnDataDoesNotLeaveCostsOneOtherAtMost) {
-  ElasticJob job(5);
-  job.count = 100'000;
-  job.pass(1s);
-  job.passes = [](const sim::Datagram& datagram) { return datagram.from != 0 || datagram.bytes.size() < 450; };
-  job.pass(15s);
-  EXPECT_EQ(check_record(job.careers), "");
-  EXPECT_GE(job.working().size(), 3);
-  expect_error(job, 0, ErrorCode::excluded, "has been excluded");
-}
-
-TEST(Cuts, CostTheFewestRanksAndANewcomerBeforeAMember) {
-  const RankSet all = first_ranks(5);
-  const auto dropped = [&](const std::vector<Cut>& cuts, RankSet newcomers, const std::vector<uint64_t>& admitted) {
-    return ranks_in(all & ~without_cuts(all, cuts, {.newcomers = newcomers, .admitted = admitted}));
-  };
-  EXPECT_THAT(dropped({{3, 0}}, {}, {}), ElementsAre(0));
-  EXPECT_THAT(dropped({{5, 0}}, {}, {}), IsEmpty());
-  EXPECT_THAT(dropped({{3, 0}, {3, 1}}, {}, {}), ElementsAre(3));
-  EXPECT_THAT(dropped({{0, 2}, {0, 3}, {1, 2}, {3, 1}}, {}, {}), ElementsAre(2, 3));
-  EXPECT_THAT(dropped({{4, 0}}, {}, {0, 0, 0, 0, 2}), ElementsAre(4));
-  EXPECT_THAT(dropped({{3, 0}, {4, 0}}, 0b11000, {}), ElementsAre(3, 4));
-  EXPECT_THAT(dropped({{0, 1}, {0, 2}, {0, 4}}, 0b10000, {}), ElementsAre(0));
-}
-
 TEST(Shrink, AHealthyGroupDropsTheRanksThatAreNamed) {
   for (const std::vector<int>& ranks : {std::vector{0}, {1, 4}, {0, 1, 2, 3}, {}}) {
     ElasticJob job(5);
@@ -411,6 +311,23 @@ TEST(Shrink, AnExcludedRankFinishesTheCollectivesThatTheOthersHave) {
     expect_one_group(job, {0, 1, 3});
     for (const Career& career : job.careers) EXPECT_EQ(career.stays.at(0).succeeded, 3) << seed;
   }
+}
+
+TEST(Shrink, AnExcludedRankKeepsItsErrorToItself) {
+  SimulatedJob job(3);
+  job.pass(1s);
+  job.hosts[2].run([&] {
+    Process& process = job.process(2);
+    const auto spread = [&process](const std::optional<Error>& error, int) {  // As Operation::wait() does.
+      process.environment.post([&process, error] { process.communicator->fail(error.value()); });
+    };
+    process.communicator->receive({}, 1, 0, {}, {kTimeout, spread, [] { return Attention(); }});
+  });
+  job.hosts[0].run([&] { job.process(0).communicator->change({.excluded = {2}}, [](const auto&) {}); });
+  job.pass(1s);
+  job.all_reduce(1, 1);
+  job.pass(1s);
+  EXPECT_EQ(job.outcomes[1].error.value().code(), ErrorCode::aborted) << job.error_of(1);
 }
 
 TEST(Shrink, ARankThatHangsIsLeftOutAtTheTimeout) {
@@ -589,6 +506,26 @@ TEST(Grow, ApplicantsThatDieCostNoQuorum) {
     job.pass(is_early ? 3500ms : 8s);
     expect_one_group(job, {0, 1});
     EXPECT_EQ(job.career(0).stays.back().generation, is_early ? 2 : 3);
+  }
+}
+
+TEST(Grow, ApplicantsThatHaveJustBeenKilledCostSecondsAndAPausedOneStays) {
+  for (const bool is_killed : {true, false}) {
+    ElasticJob job(6, 1, 60s);
+    job.pass(1s);
+    for (const int host : {4, 5}) job.kill(host);
+    job.pass(2s);
+    job.takes_newcomers = false;
+    for (const int host : {4, 5}) job.join(host, host - 3);
+    job.pass(1s);
+    job.refuses = [](int) { return false; };
+    for (const int host : {4, 5}) is_killed ? job.kill(host) : job.hosts[host].pause();
+    job.takes_newcomers = true;
+    job.pass(3s);
+    for (const int host : {4, 5}) job.hosts[host].resume();
+    job.pass(1s);
+    EXPECT_GT(job.career(0).stays.size(), 2);
+    expect_one_group(job, all_but(is_killed ? 4 : 6, {}));
   }
 }
 

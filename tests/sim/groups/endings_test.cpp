@@ -379,6 +379,21 @@ TEST(DeathsWithAllNeighbours, ShowAfterOneSilenceHoweverManyWentUnseen) {
   }
 }
 
+// The survivor may lack only the token of a rank that it does not watch.
+TEST(DeathsWithAllNeighbours, ShowAfterOneSilenceAtAnyMomentOfABarrier) {
+  for (int late = 1; late < 8; ++late) {
+    EndingJob job(8, false);
+    job.barrier();
+    job.pass(1s);
+    job.is_cut = [late](int from, int to) { return from == 0 && to == late; };
+    job.barrier();
+    job.pass(5ms);
+    for (int rank = 0; rank < 8; ++rank) rank != late ? job.hosts[rank].kill() : void();
+    job.pass(kSilence + 3s);
+    EXPECT_TRUE(job.outcomes[late].time) << late;
+  }
+}
+
 TEST(OpenBug, WithoutTcpAnAbortIsNotHeardOnceAllNeighboursHaveExited) {
   EndingJob job(8, false);
   for (const int rank : {0, 2, 4, 5, 7}) job.hosts[rank].kill();

@@ -1,0 +1,190 @@
+// Who is blamed and who is dropped, if ranks that are alive cannot work together.
+#include "membership/cuts.h"
+
+#include "changes/expectations.h"
+
+namespace taketurns::collective {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+TEST(Shrink, ARankThatIsDeafOrMuteTakesNoOtherWithIt) {
+  for (const int victim : {0, 2}) {
+    for (const bool is_deaf : {true, false}) {
+      ElasticJob job(5);
+      job.pass(1s);
+      job.is_cut = [=](int from, int to) { return (is_deaf ? to : from) == victim; };
+      job.pass(8s);
+      expect_one_group(job, all_but(5, {victim}));
+      EXPECT_TRUE(job.career(victim).error);
+    }
+  }
+}
+
+TEST(Shrink, OfTwoRanksThatCannotReachEachOtherOneIsLeftOut) {
+  ElasticJob job(5);
+  job.pass(1s);
+  job.cut(1, 2);
+  job.pass(12s);
+  expect_one_group(job, all_but(5, {job.career(1).error ? 1 : 2}));
+}
+
+void expect_blame(const ElasticJob& job, int victim) {
+  for (const int host : all_but(job.size(), {victim})) {
+    const std::span<const int> ranks = job.career(host).stays.at(0).failure.value().failed_ranks();
+    EXPECT_THAT(std::vector(ranks.begin(), ranks.end()), ElementsAre(victim)) << host;
+  }
+}
+
+// TCP connections time out before the default silence, so such a rank has none by then.
+TEST(Shrink, NobodyBelievesTheDeathsThatADeafRankReports) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    ElasticJob job(4, seed, 5s, false);
+    job.pass(1s);
+    job.is_cut = [](int, int to) { return to == 3; };
+    job.pass(10s);
+    expect_one_group(job, {0, 1, 2});
+    expect_blame(job, 3);
+  }
+}
+
+TEST(Shrink, KeepsEveryRankIfTheCutHasBeenMended) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    ElasticJob job(4, seed, 5s, seed % 2 == 0);
+    job.delay = [](int) { return 3s; };
+    job.pass(1s);
+    job.separate({3});
+    job.pass(6500ms);
+    job.separate({});
+    job.pass(5s);
+    expect_one_group(job, {0, 1, 2, 3});
+    expect_blame(job, 3);
+  }
+}
+
+TEST(Shrink, DropsARankWhoseLinkPassesProbesButNoData) {
+  for (const int victim : {0, 3}) {
+    for (const bool is_both_ways : {false, true}) {
+      ElasticJob job(4);
+      job.count = 100'000;
+      job.pass(1s);
+      job.passes = [=](const sim::Datagram& datagram) {
+        const bool is_hit =
+            std::cmp_equal(datagram.to, victim) || (is_both_ways && std::cmp_equal(datagram.from, victim));
+        return !is_hit || datagram.bytes.size() < 450;
+      };
+      job.pass(10s);
+      expect_one_group(job, all_but(4, {victim}));
+    }
+  }
+}
+
+TEST(Shrink, ARankWhoseOwnDataDoesNotLeaveCostsNoOther) {
+  for (const int size : {3, 5, 12}) {
+    for (const int victim : {0, 2}) {
+      ElasticJob job(size);
+      job.count = 100'000;
+      job.pass(1s);
+      job.passes = [=](const sim::Datagram& datagram) {
+        return std::cmp_not_equal(datagram.from, victim) || datagram.bytes.size() < 450;
+      };
+      job.pass(10s);
+      expect_one_group(job, all_but(size, {victim}));
+      expect_error(job, victim, ErrorCode::excluded, "has been excluded");
+    }
+  }
+}
+
+TEST(Shrink, KeepsEveryRankIfDataPassesAgainButNotIfThatKeepsHappening) {
+  for (const bool recurs : {false, true}) {
+    ElasticJob job(4);
+    job.count = 100'000;
+    job.pass(1s);
+    bool is_blocked = true;
+    job.passes = [&](const sim::Datagram& datagram) {
+      return !is_blocked || datagram.to != 3 || datagram.bytes.size() < 450;
+    };
+    job.delay = [&](int) {
+      is_blocked = false;
+      return 1s;
+    };
+    job.wish = [&](int, const Stay& stay) {
+      is_blocked |= recurs && stay.succeeded > 0;
+      return std::nullopt;
+    };
+    job.pass(20s);
+    EXPECT_GT(job.career(0).stays.size(), 1);
+    expect_one_group(job, all_but(4, {recurs ? 3 : -1}));
+    job.passes = [](const sim::Datagram&) { return true; };
+  }
+}
+
+TEST(Shrink, OfTwoHostsThatCannotReachEachOtherOneKeepsAllItsRanks) {
+  for (uint64_t seed = 1; seed <= 18; ++seed) {
+    SCOPED_TRACE(seed);
+    const int each = 2 + static_cast<int>(seed % 2);
+    const int other = 1 + static_cast<int>(seed % 3);
+    ElasticJob job(4 * each, seed, ElasticJob::kSilence, seed % 4 < 2, {.ranks_per_name = each});
+    job.pause = seed % 5 < 2 ? 100ms : 900ms;
+    job.pass(1s + 7ms * seed);
+    job.is_cut = [=](int from, int to) { return std::min(from, to) / each == 0 && std::max(from, to) / each == other; };
+    // Both hosts may give up at once, and then each rank keeps whichever error it hears first.
+    for (int place = 0; seed > 6 && place < 2 * each; ++place) {
+      const int rank = place < each ? place : other * each + place - each;
+      const int blamed = (place < each) == (place % each == 0) ? other * each : 0;
+      job.hosts[rank].run([&] { job.process(rank).communicator->fail({ErrorCode::peer_silent, "cut", {blamed}}); });
+    }
+    job.pass(20s);
+    const int dropped = job.career(0).error ? 0 : other;
+    std::vector<int> rest = all_but(job.size(), {});
+    std::erase_if(rest, [&](int host) { return host / each == dropped; });
+    expect_one_group(job, rest);
+  }
+}
+
+TEST(Shrink, NobodyBelievesTheRanksOfADeafHost) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SimulatedJob job(12, seed, {.timeout = kTimeout, .silence = 3s});
+    std::vector<Numbers> received(12, Numbers(12));
+    const auto exchange = [&] {
+      for (int rank = 0; rank < 12; ++rank) {
+        job.data[rank].resize(12);
+        job.call(rank, [&](const Planner& planner) {
+          return planner.all_to_all(split_evenly(Input(bytes(job.data[rank])), 12),
+                                    split_evenly(bytes(received[rank]), 12));
+        });
+      }
+    };
+    exchange();
+    job.pass(1s + 5ms * seed);
+    job.is_cut = [](int from, int to) { return to >= 10 && from < 10; };
+    exchange();
+    // They count their silences only while they run, so the deaf ranks give up first.
+    for (int rank = 0; rank < 10; ++rank) job.hosts[rank].pause();
+    job.pass(30ms * seed);
+    for (int rank = 0; rank < 10; ++rank) job.hosts[rank].resume();
+    job.pass(6s);
+    for (int rank = 0; rank < 10; ++rank)
+      ASSERT_GE(job.outcomes[rank].error.value().failed_ranks().front(), 10) << seed << job.error_of(rank);
+  }
+}
+
+TEST(Cuts, CostTheFewestRanksAndANewcomerBeforeAMember) {
+  const RankSet all = first_ranks(5);
+  const auto dropped = [&](const std::vector<Cut>& cuts, RankSet newcomers, const std::vector<uint64_t>& admitted) {
+    return ranks_in(all & ~without_cuts(all, cuts, {.newcomers = newcomers, .admitted = admitted}));
+  };
+  EXPECT_THAT(dropped({{3, 0}}, {}, {}), ElementsAre(0));
+  EXPECT_THAT(dropped({{5, 0}}, {}, {}), IsEmpty());
+  EXPECT_THAT(dropped({{3, 0}, {3, 1}}, {}, {}), ElementsAre(3));
+  EXPECT_THAT(dropped({{0, 2}, {0, 3}, {1, 2}, {3, 1}}, {}, {}), ElementsAre(2, 3));
+  EXPECT_THAT(dropped({{4, 0}}, {}, {0, 0, 0, 0, 2}), ElementsAre(4));
+  EXPECT_THAT(dropped({{3, 0}, {4, 0}}, 0b11000, {}), ElementsAre(3, 4));
+  EXPECT_THAT(dropped({{0, 1}, {0, 2}, {0, 4}}, 0b10000, {}), ElementsAre(0));
+}
+
+}  // namespace
+}  // namespace taketurns::collective
