@@ -32,3 +32,5 @@ PyTorch asks first, and waits for its subgroups afterwards. The other order woul
 
 Its `abort` does nothing, and the program's own reference keeps a destroyed group connected. A wait that times out closes all of its connections, so the backend makes one.
 Gloo does not say whether calls are running. Tracking its works would keep their tensors alive, so it is disconnected only after a fault.
+
+Nothing ends its wait in `new_group` either, which also holds the store's lock. So the ranks first meet through the backend's own rendezvous.

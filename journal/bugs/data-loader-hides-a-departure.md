@@ -18,7 +18,9 @@ A rank that has gone may have done its part. The library had [guessed from the k
 The bindings say when a wait blocks its whole process. They know the interpreter's threads and the pending callbacks, and no signal handler runs during a wait, so a loader's does not count.
 The receiver asks the ranks one by one, and fails once two rounds find them all blocked, with no message in between.
 
-One guess remains, in PyTorch: 5 s after a death, daemon threads that have never used the backend do not count. C and C++ programs that do not say that they are blocked are **still open**.
+One guess remains, in PyTorch: 5 s after a death, daemon threads that have never used the backend do not count.
+
+A C or C++ rank counts as blocked if it has one thread and no callback thread. Beside any other thread the receive still waits, since [that may send](../deaths-that-cannot-show-sooner.md).
 
 ## Cost
 
@@ -26,7 +28,7 @@ A PyTorch job fails after 5 s instead of `silence` if a rank has called `os._exi
 
 ## Test
 
-`Deadlock.*` in tests/sim/groups, and `test_a_receive_from_any_source_fails_once_nobody_is_left_to_send`.
+`Deadlock.*` in tests/sim/groups, `groups/any-source-receive-misses-a-rank-that-has-gone`, and `test_a_receive_from_any_source_fails_once_nobody_is_left_to_send`.
 
 ## Tried and failed
 

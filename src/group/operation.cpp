@@ -5,11 +5,14 @@
 
 #include "base/despite_exceptions.h"
 #include "group/endpoint_state.h"
+#include "group/only_caller.h"
 #include "group/place.h"
 
 namespace taketurns {
 
 namespace {
+
+constexpr Duration kThreadCheck = std::chrono::seconds(1);
 
 std::atomic<uint64_t> operations_ended = 0;  // In all the groups of this process.
 
@@ -136,7 +139,14 @@ void Operation::State::block(Duration limit, Counted counted) {
   group_->home.require_current();
   if (Deliveries::in_callback()) throw Error(ErrorCode::invalid_argument, "a callback cannot wait for an operation");
   const collective::AttentionMeter::Wait wait(attention_, counted);
-  if (const auto endpoint = group_->endpoint.lock()) endpoint->wait_for(*this, limit);
+  if (const auto endpoint = group_->endpoint.lock()) {
+    const bool may_block_process = kind_ != Kind::collective && limit == kForever;
+    endpoint->wait_for(*this, may_block_process ? kThreadCheck : limit);
+    while (may_block_process && !has_ended() && !endpoint->failure()) {
+      if (collective::is_only_caller()) attention_.set_blocks_process(true);
+      endpoint->wait_for(*this, kThreadCheck);
+    }
+  }
   // Callbacks may still be running after their endpoint has stopped.
   std::unique_lock lock(mutex_);
   concluded_.wait_until(lock, end, [this] { return is_done(); });

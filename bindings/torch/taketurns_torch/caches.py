@@ -6,6 +6,7 @@ import functools
 import gc
 import importlib
 import sys
+from typing import Any
 
 import torch
 
@@ -22,6 +23,25 @@ def forget_groups(successor: str) -> None:
         torch.compiler.reset()
     if _DTENSOR in sys.modules:
         _forget_meshes()
+    _detach_replaced_wrappers()
+
+
+@functools.cache
+def _detach_replaced_wrappers() -> None:
+    """A DistributedDataParallel that the program has dropped may live on in a cycle, and use its old group."""
+    kind: Any = torch.nn.parallel.DistributedDataParallel
+    original = kind.__init__
+
+    @functools.wraps(original)
+    def initialize(self: Any, module: Any, *arguments: Any, **options: Any) -> None:
+        groups = torch.distributed.distributed_c10d._world.pg_map
+        for old in gc.get_objects():
+            is_of_module = issubclass(type(old), kind) and hasattr(old, "reducer") and old.module is module
+            if is_of_module and old.process_group not in groups:
+                old._remove_autograd_hooks()
+        original(self, module, *arguments, **options)
+
+    kind.__init__ = initialize
 
 
 def _forget_meshes() -> None:

@@ -68,7 +68,7 @@ def _put_off(sequence: Sequence, hook: Callable[[], Any], group: Any) -> Any:
 
     def run(_: Any) -> None:
         extension.load().before_a_collective((group or torch.distributed.group.WORLD).group_name)
-        hook().add_done_callback(ended.set_result)
+        thread_state.run(hook).add_done_callback(ended.set_result)
 
     def pass_failure_on(done: Any) -> None:
         try:
@@ -76,6 +76,7 @@ def _put_off(sequence: Sequence, hook: Callable[[], Any], group: Any) -> Any:
         except Exception:
             ended.set_result(done)
 
+    thread_state = extension.load().ThreadState()  # Such as the profiler's.
     begun, ended = torch.futures.Future(), torch.futures.Future()
     begun.then(run).add_done_callback(pass_failure_on)
     result = ended.then(lambda outcome: outcome.value().wait())

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import contextlib
+import functools
+import os
 import sys
 import weakref
 from collections.abc import Callable
@@ -11,6 +13,9 @@ from typing import Any
 
 import torch
 from torch.distributed import distributed_c10d as c10d
+
+from .lookup import native_group
+from .rendezvous import Rendezvous, check_can_come
 
 _UNUSED_TAG = 2**31 - 1
 
@@ -48,6 +53,23 @@ def _noting_the_checker(original: Callable[..., None]) -> Callable[..., None]:
     return initialize
 
 
+def _meeting_first(original: Callable[..., None]) -> Callable[..., None]:
+    """Nothing ends Gloo's own wait for the ranks of a new group, so they first meet where something does."""
+
+    def initialize(backend: Any, *arguments: Any, **options: Any) -> None:
+        maker = sys._getframe(1)
+        names = maker.f_locals if maker.f_code.co_name == "_new_process_group_helper" else {}
+        if (ranks := names.get("global_ranks_in_group")) and (world := native_group()) is not None:
+            check = functools.partial(check_can_come, world, ranks)
+            store, timeout = c10d.PrefixStore("before Gloo", arguments[0]), names["timeout"].total_seconds()
+            Rendezvous(store, arguments[1], ranks, timeout, check, may_retry=False).exchange(None)
+        original(backend, *arguments, **options)
+
+    return initialize
+
+
 def install() -> None:
+    if c10d.is_gloo_available() and "TORCH_GLOO_LAZY_INIT" not in os.environ:
+        c10d.ProcessGroupGloo.__init__ = _meeting_first(c10d.ProcessGroupGloo.__init__)
     if wrapper := getattr(c10d, "_ProcessGroupWrapper", None):
         wrapper.__init__ = _noting_the_checker(wrapper.__init__)

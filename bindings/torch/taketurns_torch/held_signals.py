@@ -12,6 +12,7 @@ import contextlib
 import ctypes
 import dataclasses
 import functools
+import inspect
 import logging
 import os
 import signal
@@ -29,7 +30,6 @@ _STEP = 0.1  # Seconds between two looks at the progress.
 _MAX_STALL = 5.0  # After that the handler runs, since the other ranks may be waiting for this one to go on.
 _MIN_PROGRESS = 1 << 16  # Bytes. Fewer may be another thread's small messages.
 _ROOM_FOR_SIGACTION = 512
-_LOADERS_HANDLERS = "torch.utils.data._utils.signal_handling"  # They read no tensor.
 
 
 @dataclasses.dataclass
@@ -121,11 +121,18 @@ def _await_collectives() -> None:
     logging.getLogger(__package__).warning(text)
 
 
+def _only_watches_workers(handler: Any) -> bool:
+    """As a DataLoader's does, unless it has to call one that the program had set before."""
+    is_loaders = getattr(handler, "__module__", None) == "torch.utils.data._utils.signal_handling"
+    return is_loaders and not any(map(callable, inspect.getclosurevars(handler).nonlocals.values()))
+
+
 def _wrapped(handler: Any) -> Any:
     is_the_programs = callable(handler) and handler is not signal.default_int_handler
-    if is_the_programs and getattr(_unwrapped(handler), "__module__", None) != _LOADERS_HANDLERS:
-        extension.load().note_handler()
-    return _Wrapper(handler) if is_the_programs and not isinstance(handler, _Wrapper) else handler
+    if not is_the_programs or isinstance(handler, _Wrapper) or _only_watches_workers(handler):
+        return handler
+    extension.load().note_handler()
+    return _Wrapper(handler)
 
 
 def _unwrapped(handler: Any) -> Any:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dataclasses
+import functools
 import hashlib
 import socket
 import time
@@ -13,13 +14,12 @@ from typing import Any
 
 import torch
 from torch._C._distributed_c10d import _resolve_process_group
-from torch.distributed import DistBackendError
 
 from . import callbacks, exiting, extension, failed_calls, held_signals, interrupts, network, objects, shims, untraced
 from .keys import Keys
 from .lookup import native_group
 from .options import Options
-from .rendezvous import Rendezvous, different_groups
+from .rendezvous import Rendezvous, check_can_come, different_groups
 from .watching import watched
 
 _GROUP_SETTINGS = ("silence", "trust_closed_ports")
@@ -151,12 +151,7 @@ def join(request: Any, options: Options) -> Any:
         )
     machine = socket.gethostname()
 
-    world = native_group() if is_subgroup else None
-
-    def check_alive() -> None:
-        if world is not None and (loss := world.loss_among(job_ranks) or world.change_among(job_ranks)):
-            raise DistBackendError(f"taketurns: {loss}")
-
+    check_alive = functools.partial(check_can_come, native_group() if is_subgroup else None, job_ranks)
     rendezvous = Rendezvous(request.store, rank, job_ranks, timeout, check_alive, may_retry=not is_subgroup)
     description = _describe(job_ranks)
     cards = rendezvous.exchange({"addresses": offer, "machine": machine, "key": key_offer, "ranks": description})

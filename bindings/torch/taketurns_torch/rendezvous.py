@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from torch.distributed import DistError, DistStoreError
+from torch.distributed import DistBackendError, DistError, DistStoreError
 
 from .claims import Claims, claimed_twice
 from .notes import Notes
@@ -29,6 +29,12 @@ def different_groups(own: str, other: str) -> DistStoreError:
         f"taketurns: this rank makes a group of {own}, but has met one of {other}. All ranks must have one world size, "
         "and make every call of new_group(), also for groups that they are not in"
     )
+
+
+def check_can_come(world: Any, job_ranks: list[int]) -> None:
+    """Raises if the default group, which may be None, knows that one of these ranks will join no subgroup."""
+    if world is not None and (obstacle := world.loss_among(job_ranks) or world.change_among(job_ranks)):
+        raise DistBackendError(f"taketurns: {obstacle}")
 
 
 class Rendezvous:

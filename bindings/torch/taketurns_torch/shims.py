@@ -52,6 +52,8 @@ def _validating_as_with_gloo(original: Callable[..., Any]) -> Callable[..., Any]
 
     @functools.wraps(original)
     def get_backend(group: Any = None) -> Any:
+        if torch.compiler.is_compiling():  # It cannot trace a look at the caller.
+            return original(group)
         is_lightning = _is_called_from("lightning.pytorch.loops") or _is_called_from("pytorch_lightning.loops")
         return "gloo" if (name := original(group)) == NAME and is_lightning else name
 

@@ -9,6 +9,8 @@ from types import CodeType, FunctionType
 
 import torch
 
+from . import held_signals
+
 
 def _code_in(item: object) -> Iterator[CodeType]:
     if type(item) is CodeType:
@@ -31,3 +33,6 @@ def install() -> None:
         for item in list(vars(module).values()) if name.startswith(f"{__package__}.") else ():
             for code in _code_in(item):
                 frames.set_code_exec_strategy(code, skip)
+    # A signal can come in the middle of a compiled function, so this goes for all that its handler calls.
+    skip_all = frames._FrameExecStrategy(frames._FrameAction.SKIP, frames._FrameAction.SKIP)
+    frames.set_code_exec_strategy(held_signals._Wrapper.__call__.__code__, skip_all)

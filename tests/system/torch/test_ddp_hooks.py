@@ -354,3 +354,17 @@ def raise_between_buckets():
 
 def test_callbacks_run_although_the_backward_pass_has_raised():
     ranks.run(raise_between_buckets, 2)
+
+
+def profile_powersgd():
+    start()
+    model = model_with(powerSGD_hook.powerSGD_hook, powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2))
+    for _ in range(3):
+        backward(model)
+    with torch.profiler.profile() as profile:
+        backward(model)
+    assert sum(event.name == "taketurns:all_reduce" for event in profile.events()) >= 3
+
+
+def test_the_profiler_shows_the_sums_of_powersgd():
+    ranks.run(profile_powersgd, 2)

@@ -293,3 +293,17 @@ def compile_with_a_cache_on_disk():
 
 def test_no_code_from_the_compilers_cache_names_an_earlier_generation(tmp_path):
     ranks.run(compile_with_a_cache_on_disk, 2, TORCHINDUCTOR_CACHE_DIR=str(tmp_path), TORCHINDUCTOR_COMPILE_THREADS="1")
+
+
+def keep_the_old_wrapper():
+    dist.init_process_group("taketurns")
+    old = torch.nn.parallel.DistributedDataParallel(network := torch.nn.Linear(1, 1))
+    old(torch.ones(1))
+    elastic.shrink()
+    model = torch.nn.parallel.DistributedDataParallel(network)
+    model(torch.tensor([2.0 * dist.get_rank()])).backward()
+    assert network.weight.grad == 1
+
+
+def test_a_wrapper_from_before_a_change_does_not_disturb_its_successor():
+    ranks.run(keep_the_old_wrapper, 2)

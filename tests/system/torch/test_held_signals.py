@@ -1,6 +1,7 @@
 """A handler waits for the main thread's asynchronous collectives, but never for ever."""
 
 import asyncio
+import itertools
 import multiprocessing
 import os
 import signal
@@ -172,6 +173,58 @@ def signal_an_event_loop():
 
 def test_an_event_loops_handler_waits_for_a_sum_that_began_after_the_signal():
     ranks.run(signal_an_event_loop, 2)
+
+
+def signal_beside_a_callbacks_sum():
+    held_signals._MAX_STALL = ranks.PATIENCE
+    rank, _ = start()
+    weights, seen, ready = torch.ones(1), [], torch.futures.Future()
+    signal.signal(signal.SIGUSR1, lambda *_: seen.append(weights.item()))
+    if rank == 1:
+        hear("begun")
+        time.sleep(1)
+    begun = ready.then(lambda _: dist.all_reduce(weights, async_op=True))
+    threading.Thread(target=ready.set_result, args=[None]).start()
+    begun.wait()
+    tell("begun")
+    signal.raise_signal(signal.SIGUSR1)
+    assert seen == [2]
+
+
+def test_a_handler_waits_for_a_sum_that_a_callback_has_begun():
+    ranks.run(signal_beside_a_callbacks_sum, 2)
+
+
+def load_beside_a_sum():
+    held_signals._MAX_STALL = ranks.PATIENCE
+    rank, _ = start()
+    if rank == 1:
+        dist.recv(torch.ones(1), 0)
+    work = dist.all_reduce(torch.ones(1), async_op=True)
+    if rank == 0:
+        score = sum(torch.utils.data.DataLoader(torch.ones(4), num_workers=1))
+        signal.raise_signal(signal.SIGCHLD)
+        dist.send(score, 1)
+    work.wait()
+
+
+def test_the_data_loaders_handler_waits_for_nothing():
+    ranks.run(load_beside_a_sum, 2)
+
+
+def signal_a_compiled_model():
+    start()
+    model, count = torch.compile(torch.nn.Linear(4, 4), backend="aot_eager", fullgraph=True), itertools.count()
+    model(inputs := torch.ones(4))
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.003, 0.003)
+    while next(count) < 30_000:
+        model(inputs)
+    signal.setitimer(signal.ITIMER_REAL, 0)
+
+
+def test_a_signal_may_come_while_a_compiled_model_runs():
+    ranks.run(signal_a_compiled_model, 2)
 
 
 def signal_a_change():

@@ -487,3 +487,16 @@ def wait_with_the_lock_of_a_finalizer():
 
 def test_a_finalizer_of_replaced_data_holds_up_no_future():
     ranks.run(wait_with_the_lock_of_a_finalizer, 2)
+
+
+def compile_a_question_beside_lightning():
+    sys.modules["lightning"] = type(sys)("lightning")
+    dist.init_process_group("taketurns")
+    assert (
+        torch.compile(lambda x: x + (dist.get_backend() == "taketurns"), backend="eager", fullgraph=True)(torch.ones(1))
+        == 2
+    )
+
+
+def test_compiled_code_may_ask_for_the_backend_beside_lightning():
+    ranks.run(compile_a_question_beside_lightning, 1)

@@ -33,6 +33,7 @@ WAITS = {
     "collective": lambda group, *_: dist.all_reduce(torch.ones(1), group=group),
     "backward": lambda _, loss, __: loss.backward(),
     "new_group": lambda _, __, timeout: dist.new_group(timeout=timeout),
+    "new_group of Gloo": lambda _, __, timeout: dist.new_group(timeout=timeout, backend="gloo"),
 }
 
 
@@ -97,7 +98,7 @@ def play_column(ending, backends):
 
 
 def is_possible(wait, backend, ending):
-    if wait == "new_group":  # A rank may still make one after an abort. Giving that up has a test of its own.
+    if "new_group" in wait:  # A rank may still make one after an abort. Giving that up has a test of its own.
         return backend is None and ending != "giving up"
     return backend != "gloo" or wait not in ("future", "any source")  # Gloo has no such futures, and ends no such wait.
 
@@ -119,6 +120,19 @@ def start():
     dist.init_process_group("taketurns", timeout=NEVER)
     signal.alarm(LIMIT)
     return dist.get_rank()
+
+
+def change_without_a_fault_beside_gloo():
+    rank, gloo = start(), dist.new_group(backend="gloo")
+    if rank == 1:
+        with pytest.raises(RuntimeError, match="by peer"):
+            dist.irecv(torch.ones(1), 0, gloo).wait(2 * SOON)
+    elastic.shrink()
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_change_without_a_fault_ends_a_wait_in_a_gloo_subgroup():
+    ranks.run(change_without_a_fault_beside_gloo, 2)
 
 
 def give_a_new_group_up(impatient):

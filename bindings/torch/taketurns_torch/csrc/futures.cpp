@@ -1,5 +1,6 @@
 #include "futures.h"
 
+#include <ATen/ThreadLocalState.h>
 #include <c10/util/ScopeExit.h>
 #include <pybind11/stl.h>
 
@@ -80,6 +81,12 @@ void bind_futures(pybind11::module_& module) {
   pybind11::class_<Callback>(module, "Callback", pybind11::module_local())
       .def(pybind11::init<std::string, const std::vector<Source>&>())
       .def("run", run_callback);
+  pybind11::class_<at::ThreadLocalState>(module, "ThreadState", pybind11::module_local())
+      .def(pybind11::init<>())
+      .def("run", [](const at::ThreadLocalState& state, const pybind11::function& function) {
+        const at::ThreadLocalStateGuard guard(state);
+        return function();
+      });
   module.def("call_noting_sources", call_noting_sources);
   module.def("wait_for_future", wait_for_future);
 }

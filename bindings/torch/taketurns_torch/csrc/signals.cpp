@@ -29,7 +29,7 @@ std::vector<std::function<void()>> aborts_for_unfinished() {
   return aborts;
 }
 
-/// The main thread's unfinished collectives that have tensors.
+/// The unfinished collectives of the main thread and of callbacks, if they have tensors.
 struct Lent {
   uint64_t last_call = 0;
   int64_t max_traffic = 0;  // A generous limit to the bytes that this rank sends and receives for them.
@@ -40,7 +40,7 @@ Lent lent_after(uint64_t call) {
   for (const auto& group : SharedGroup::all()) {
     int64_t bytes = 0;
     for (const auto& task : group->unfinished()) {
-      if (task->number() <= call || !task->is_collective() || !task->is_from_main_thread()) continue;
+      if (task->number() <= call || !task->is_collective() || !task->holds_handlers()) continue;
       if (task->buffers().is_empty() || task->is_finished()) continue;
       lent.last_call = std::max(lent.last_call, task->number());
       bytes += task->buffers().bytes();

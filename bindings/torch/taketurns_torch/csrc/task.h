@@ -27,7 +27,8 @@ class Task : public std::enable_shared_from_this<Task> {
   uint64_t number() const { return number_; }
   bool is_collective() const { return kind_ == Kind::collective || kind_ == Kind::barrier; }
   bool is_receive() const { return kind_ == Kind::receive; }
-  bool is_from_main_thread() const { return is_from_main_thread_; }
+  /// Whether the main thread or a callback has made the call.
+  bool holds_handlers() const { return is_from_main_thread_ || is_from_callback_; }
   SharedGroup& group() const { return *group_; }
   /// The last of its operations. A send or receive has only one.
   const Operation& operation() const { return operations_.last(); }
