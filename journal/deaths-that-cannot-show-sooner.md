@@ -26,10 +26,17 @@ process lived is proof. The kernel sends nothing when it closes a UDP socket.
 ## An abort that nobody hears
 
 `Group::abort` does not block, so a process can be killed before its notice has reached a living rank. The others then see a death.
-A rank that closes the group, or lives on for a second, is heard. `OpenBug.WithoutTcpAnAbort*` kills the rank after 100 ms, when its
+A rank that closes the group, or lives on for a second, is heard. `Abort.IsHeard*` kills the rank after 100 ms, when its
 neighbours have only just ended and do not yet count as silent.
 
-A trial made that test pass. Every rank of a group of up to 64 listened for all the others from the join on, and a failed rank turned to
+A first trial made that test pass. Every rank of a group of up to 64 listened for all the others from the join on, and a failed rank turned to
 them if no neighbour had acknowledged within 50 ms. At 64 ranks, each rank of every healthy group then had 74 receivers instead of 22,
 and 165 KB more memory. It did nothing for larger groups, or for a process that ends within 50 ms, as one does that calls `_exit` after `abort`.
 So it was dropped.
+
+Notices now travel through the endpoint's monitor, and need no receivers. So a rank that has aborted tells 16 others if no neighbour has acknowledged within 45 ms, at no cost to a healthy group.
+
+## A quorum after many deaths
+
+A dead rank frees its vote only if a survivor saw their signed connection end. Without one, it has a twin too: it was cut off, went on with others, and was then killed. Passing on what
+other dead ranks had seen cannot help where all die together, since they saw nothing. So `no_quorum` stays for a minority without TCP, and for the last few of a group of over 64.

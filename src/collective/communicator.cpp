@@ -89,7 +89,8 @@ bool Communicator::withdraw(uint64_t id) {
 
 void Communicator::abort(std::string_view reason) {
   succession_.stop_awaiting_newcomers();
-  membership_.fail(Error(ErrorCode::aborted, fmt::format("{} aborted the group: {}", membership_.name(rank_), reason)));
+  membership_.abort(
+      Error(ErrorCode::aborted, fmt::format("{} aborted the group: {}", membership_.name(rank_), reason)));
 }
 
 // A message that a change has doomed must not abort the collectives that the change lets finish. And the error
@@ -99,7 +100,7 @@ void Communicator::fail(const Error& error) {
 }
 
 void Communicator::fail_locally(const Error& error) {
-  membership_.fail(Error(error.code(), fmt::format("on {}, {}", membership_.name(rank_), error.what())));
+  membership_.abort(Error(error.code(), fmt::format("on {}, {}", membership_.name(rank_), error.what())));
 }
 
 void Communicator::on_departure(int rank, uint64_t collectives) {

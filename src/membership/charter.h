@@ -28,8 +28,9 @@ struct Charter {
   // The rest does not travel.
   /// Members that gave the change up after they had been proposed, as far as this rank knows.
   std::vector<int> absentees;
-  RankSet cut_before;      // As in Standing.
-  RankSet blocked_before;  // As Complaints::blocked(), in any earlier generation.
+  std::optional<uint64_t> predecessor;  // The last generation's id.
+  RankSet cut_before;                   // As in Standing.
+  RankSet blocked_before;               // As Complaints::blocked(), in any earlier generation.
 
   /// Whether it has just taken newcomers in. They may be dead already, so they have no vote, and no program sees this
   /// generation. It is changed again at once, and keeps its number unless that loses a rank.

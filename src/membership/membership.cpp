@@ -152,6 +152,11 @@ void Membership::fail(const Error& error) {
   fail_alone(error);
 }
 
+void Membership::abort(const Error& error) {
+  if (!failure_) neighbours_.insist_on_failure();
+  fail(error);
+}
+
 void Membership::fail_alone(const Error& error) {
   if (failure_) return;
   failure_ = explain(error);

@@ -66,6 +66,8 @@ class Membership : public Attendance {
   void set_timeout(Duration timeout);
   /// Fails the group on every rank, unless it has failed already.
   void fail(const Error& error);
+  /// The same for a cause that no other rank can find for itself.
+  void abort(const Error& error);
   /// Fails it on this rank only, for a cause that the others learn by other means.
   void fail_alone(const Error& error);
   /// Tells every rank that this one has done its part of so many collectives, and will do no more.

@@ -21,6 +21,7 @@ constexpr int kLullsOfTheLast = 4;
 constexpr int kInvitedPerRound = 32;
 /// A rank that has left may still be waiting for this one's answer or goodbye, which is sent twice within this time.
 constexpr Duration kTimeToRepeat = 45ms;
+constexpr int kStrangersToTell = 16;
 constexpr Duration kBriefWatch = 1s;
 constexpr Duration kLeastDeliveryCheck = 200us;
 
@@ -37,7 +38,8 @@ Neighbours::Neighbours(const Roster& roster, const Attendance& attendance, PeerM
                if (is_closed_) return;
                leaving_since_ ? on_change() : void(refresh());
              }),
-      invitation_timer_(roster.transport, [this] { invite_across_silence(); }) {}
+      invitation_timer_(roster.transport, [this] { invite_across_silence(); }),
+      insistence_timer_(roster.transport, [this] { turn_to_strangers(); }) {}
 
 Neighbours::Contact& Neighbours::adopt(int rank, const Seat& seat) {
   const auto [entry, is_new] = contacts_.try_emplace(rank, Contact{seat, roster_.transport.awake()});
@@ -103,6 +105,24 @@ void Neighbours::dismiss(int rank) {
 void Neighbours::spread_failure() {
   spreads_failure_ = true;
   timer_.fire_by(roster_.transport.awake());
+}
+
+void Neighbours::insist_on_failure() {
+  insistence_timer_.fire_by(roster_.transport.awake() + kTimeToRepeat + roster_.transport.patience());
+}
+
+void Neighbours::turn_to_strangers() {
+  const auto has_taken_it = [this](const auto& entry) {
+    return !entry.second.is_dismissed && monitor_.links().has_delivered(entry.second.seat.card.id, entry.second.owed);
+  };
+  if (!roster_.has_joined || is_closed_ || leaving_since_ || std::ranges::any_of(contacts_, has_taken_it)) return;
+  for (int offset = 1, left = kStrangersToTell; offset < roster_.size() && left > 0; ++offset) {
+    const int rank = rank_at(offset);
+    if (!attendance_.is_present(rank) || contacts_.contains(rank)) continue;
+    watch_briefly(rank);
+    adopt(rank, roster_.seat_of(rank).value());
+    --left;
+  }
 }
 
 void Neighbours::leave(uint64_t collectives, bool needs_heir) {

@@ -41,6 +41,8 @@ class Neighbours {
   void dismiss(int rank);
   /// A failure has been flooded. Where neighbours are silent, the ranks beyond them are told.
   void spread_failure();
+  /// It has arisen here, and the process may end soon. If no neighbour takes it at once, some other ranks are told.
+  void insist_on_failure();
 
   /// Floods this rank's goodbye.
   void leave(uint64_t collectives, bool needs_heir);
@@ -78,6 +80,7 @@ class Neighbours {
   /// Adds the ranks of any gap on one side, up to the first that answers. Returns whether it will go further.
   bool search(int direction, std::map<int, Watch>& wanted);
   void invite_across_silence();
+  void turn_to_strangers();
 
   const Roster& roster_;
   const Attendance& attendance_;
@@ -85,6 +88,7 @@ class Neighbours {
   Subscription& subscription_;
   DeadlineTimer timer_;
   DeadlineTimer invitation_timer_;
+  DeadlineTimer insistence_timer_;
   std::map<int, Contact> contacts_;
   std::map<int, Watch> watched_;
   std::map<int, Time> brief_watches_;  // With the end of each.

@@ -18,21 +18,31 @@ void Registry::on_message(PeerId sender, const Envelope& envelope) {
   if (notice.kind == Notice::Kind::welcome) return on_welcome(sender, envelope);
   const Voter voter(envelope.to, notice.rank);
   const auto rank = static_cast<int>(envelope.sender);
+  const std::optional<Knowledge> knowledge = parse_knowledge(std::as_bytes(std::span(notice.text)));
   if (const auto open = voters_.find(voter); open != voters_.end()) {
     if (notice.kind == Notice::Kind::probe) return open->second.on_probe(sender, rank);
-    if (const auto knowledge = parse_knowledge(std::as_bytes(std::span(notice.text))))
-      open->second.on_knowledge(sender, rank, *knowledge);
-  } else if (const auto last = last_knowledge_.find(voter); last != last_knowledge_.end() && notice.code == 0) {
-    tell(voter, sender, rank, last->second, true);
+    return knowledge ? open->second.on_knowledge(sender, rank, *knowledge) : void();
   }
+  const auto former = former_voters_.find(voter);
+  if (former == former_voters_.end()) return;
+  if (notice.code == 0) tell(voter, sender, rank, former->second.last_knowledge, true);
+  if (!knowledge || std::cmp_greater_equal(rank, knowledge->size) || !knowledge->left[rank]) return;
+  former->second.late_leavers.insert(rank);
+  for (const auto& [other, callbacks] : voters_) {
+    if (callbacks.predecessor == voter) callbacks.on_late_leaver();
+  }
+}
+
+std::set<int> Registry::late_leavers(const Voter& voter) const {
+  return former_voters_.contains(voter) ? former_voters_.at(voter).late_leavers : std::set<int>();
 }
 
 void Registry::leave(const Voter& voter, Blob last) {
   if (voters_.erase(voter) == 0 || last.empty()) return;
-  last_knowledge_[voter] = std::move(last);
+  former_voters_[voter] = {std::move(last)};
   in_order_of_leaving_.push_back(voter);
   if (in_order_of_leaving_.size() <= kMaxRemembered) return;
-  last_knowledge_.erase(in_order_of_leaving_.front());
+  former_voters_.erase(in_order_of_leaving_.front());
   in_order_of_leaving_.pop_front();
 }
 

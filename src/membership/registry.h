@@ -20,6 +20,8 @@ class Registry {
     std::optional<std::string> name;                // That of its group.
     std::function<std::optional<Profile>()> refer;  // As JoinAnswer::referral.
     std::function<void(PeerId process, int sender)> on_probe = [](PeerId, int) {};
+    std::optional<Voter> predecessor;
+    std::function<void()> on_late_leaver;  // Of that one.
   };
 
   struct ApplicantCallbacks {
@@ -43,6 +45,8 @@ class Registry {
   void enter(const Voter& voter, VoterCallbacks callbacks) { voters_[voter] = std::move(callbacks); }
   /// Ranks that write to it from now on get `last` in reply, unless that is empty.
   void leave(const Voter& voter, Blob last = {});
+  /// The ranks that have told a voter, after it had left, that they gave its change up.
+  std::set<int> late_leavers(const Voter& voter) const;
   /// Returns as PeerMonitor::send(). A voter's last knowledge is never replied to.
   uint64_t tell(const Voter& from, PeerId process, int rank, ByteSpan knowledge, bool is_last);
   uint64_t ask_for_data(const Voter& from, PeerId process, int rank);
@@ -60,6 +64,11 @@ class Registry {
   void give_up_welcome(uint64_t ticket);
 
  private:
+  struct FormerVoter {
+    Blob last_knowledge;
+    std::set<int> late_leavers;
+  };
+
   struct Awaited {
     ApplicantCallbacks callbacks;         // They are empty once the request is over.
     std::map<PeerId, std::string> parts;  // What each member has sent so far.
@@ -73,7 +82,7 @@ class Registry {
 
   PeerMonitor& monitor_;
   std::map<Voter, VoterCallbacks> voters_;
-  std::map<Voter, Blob> last_knowledge_;
+  std::map<Voter, FormerVoter> former_voters_;
   std::deque<Voter> in_order_of_leaving_;
   std::deque<std::pair<PeerId, uint64_t>> used_tickets_;  // Greetings with these may still be on their way.
   std::map<std::pair<std::string, PeerId>, Applicant> applicants_;

@@ -62,7 +62,24 @@ void Succession::enter(uint64_t id) {
   charter_.id = id;
   environment_.lobby.registry().enter(
       {id, roster_.rank}, {std::bind_front(&Succession::on_knowledge, this), roster_.name,
-                           std::bind_front(&Succession::referral, this), std::bind_front(&Succession::on_probe, this)});
+                           std::bind_front(&Succession::referral, this), std::bind_front(&Succession::on_probe, this),
+                           predecessor(), std::bind_front(&Succession::on_late_leaver, this)});
+  if (predecessor()) on_late_leaver();
+}
+
+std::optional<Registry::Voter> Succession::predecessor() const {
+  if (!charter_.predecessor) return std::nullopt;
+  return Registry::Voter(*charter_.predecessor, charter_.members[roster_.rank].previous.value());
+}
+
+// It had cast its last vote, so it is a member of this generation without knowing it.
+void Succession::on_late_leaver() {
+  for (const uint32_t previous : environment_.lobby.registry().late_leavers(predecessor().value())) {
+    const auto member = std::ranges::find(charter_.members, previous, &Charter::Member::previous);
+    if (member == charter_.members.end()) continue;
+    charter_.absentees.push_back(static_cast<int>(member - charter_.members.begin()));
+    timer_.fire_by(roster_.transport.awake());
+  }
 }
 
 // The first rank's seat is in no other group. That of a group of one has no serial.
@@ -171,9 +188,9 @@ void Succession::review() {
   }
   auto& [agreement, gossip, probes, blame] = engage();
   callbacks_.on_progress(agreement.knowledge().progress);
+  tell_agreement();
   if (!membership_.has_seats() && charter_.members[0].previous && agreement.knowledge().left.any())
     membership_.fail({ErrorCode::aborted, "a member has given the change up"});
-  tell_agreement();
   blame.recheck();
   const std::optional<Error> overdue = is_ready_ ? check_deadlines() : std::nullopt;
   agreement.advance();
@@ -249,6 +266,7 @@ Succession::Next Succession::next() const {
   const int rank = new_rank(roster_.rank);
   const auto survivors = static_cast<int>(decision.survivors.count());
   Next next{charter_.next(decision)};
+  next.charter.predecessor = charter_.id;
   for (const int gone : ranks_in(decision.survivors & ballots_->agreement.knowledge().left))
     next.charter.absentees.push_back(new_rank(gone));
   for (const auto& [from, to] : ballots_->agreement.knowledge().cuts) {

@@ -71,6 +71,8 @@ class Succession {
 
   void enter(uint64_t id);
   std::vector<Newcomer> applicants() const;
+  std::optional<Registry::Voter> predecessor() const;
+  void on_late_leaver();
   PeerCard card_of(int rank) const;
   std::optional<Profile> referral() const;
   Ballots& engage();

@@ -330,6 +330,24 @@ TEST(Shrink, AnExcludedRankKeepsItsErrorToItself) {
   EXPECT_EQ(job.outcomes[1].error.value().code(), ErrorCode::aborted) << job.error_of(1);
 }
 
+TEST(Shrink, ARankThatGivesTheChangeUpAtAnyMomentCostsNoSilence) {
+  int skipped = 0;
+  for (int packets = 0; packets < 60; ++packets) {
+    SCOPED_TRACE(packets);
+    ElasticJob job(3, packets + 1, 60s);
+    exclude_after_three_sums(job, {});
+    job.pass(250ms);
+    job.passes = [&job, left = packets](const sim::Datagram&) mutable {
+      if (left-- == 0) job.after(0s, [&] { job.leave(2); });
+      return true;
+    };
+    job.pass(3s);
+    skipped += job.career(0).stays.back().generation == 2 ? 1 : 0;
+    expect_one_group(job, {0, 1});
+  }
+  EXPECT_GT(skipped, 0);
+}
+
 TEST(Shrink, ARankThatHangsIsLeftOutAtTheTimeout) {
   ElasticJob job(4);
   job.delay = [](int host) { return host == 0 ? 12s : 0s; };

@@ -29,6 +29,7 @@ struct Career {
   std::optional<Error> error;  // It ended with this.
   std::optional<Time> ended;
   Time last_sum{};
+  Duration longest_stall{};  // Between two sums.
 };
 
 /// Returns the first broken promise, or nothing.
@@ -99,6 +100,7 @@ class ElasticJob : public SimulatedJob {
   /// The host's process, which is started if need be, asks another's to let it join.
   void join(int host, int through, std::optional<Address> listed = {}) {
     if (!hosts[host].is_alive()) start(host);
+    hosts[host].run([=, this] { process(host).monitor.introduce(hosts[through].addresses()); });
     launch(host, [own = listed.value_or(hosts[host].address()), member = hosts[through].address()](Program& program) {
       program.apply(own, member);
     });
@@ -113,6 +115,11 @@ class ElasticJob : public SimulatedJob {
 
   void abort_latest(int host) {
     hosts[host].run([=, this] { std::static_pointer_cast<Program>(process(host).program)->abort(); });
+  }
+
+  /// The process gives up its group or its change, and lives on.
+  void leave(int host) {
+    hosts[host].run([=, this] { std::static_pointer_cast<Program>(process(host).program)->leave(); });
   }
 
   /// With `one_way`, only what those hosts send is lost.
@@ -158,7 +165,8 @@ class ElasticJob : public SimulatedJob {
         : job_(job),
           career_(career),
           process_(job.process(career.host)),
-          timer_(process_.environment.transport, [this] { std::exchange(next_step_, nullptr)(); }) {}
+          timer_(process_.environment.transport,
+                 [this] { is_leaving_ ? void() : std::exchange(next_step_, nullptr)(); }) {}
 
     void begin() {
       group_ = process_.communicator.get();
@@ -167,6 +175,12 @@ class ElasticJob : public SimulatedJob {
     }
 
     void abort() { group_->abort("enough"); }
+
+    void leave() {
+      if (std::exchange(is_leaving_, true) || career_.error) return;
+      const auto on_closed = [this] { career_.ended = job_.now(); };
+      generations_.empty() ? group_->close(on_closed) : generations_.back().close(on_closed);
+    }
 
     void apply(const Address& own, const Address& member) {
       GroupOptions options = job_.options();
@@ -197,6 +211,8 @@ class ElasticJob : public SimulatedJob {
         if (error) return change({});
         ++stay().succeeded;
         stay().first_sum = stay().first_sum.value_or(job_.now());
+        if (career_.last_sum != Time())
+          career_.longest_stall = std::max(career_.longest_stall, job_.now() - career_.last_sum);
         career_.last_sum = job_.now();
         apply_sum();
         job_.most_counted = std::max(job_.most_counted, data_[0]);
@@ -248,6 +264,7 @@ class ElasticJob : public SimulatedJob {
     DeadlineTimer timer_;
     std::function<void()> next_step_;
     Numbers data_;
+    bool is_leaving_ = false;
     uint64_t last_id_ = 0;
     uint64_t failed_id_ = 0;
     Communicator* group_ = nullptr;

@@ -7,16 +7,59 @@ namespace {
 constexpr int kShards = 4;
 constexpr uint64_t kSeedsPerShard = 40;
 
+/// Faults that must cost no rank by themselves.
+void damage_the_cluster(ElasticJob& job, Random random) {
+  job.after(random.up_to(3s), [&job] { job.names.clear(); });
+  for (int host = 0; host < job.size(); ++host) {
+    const int nic = host + (random.chance(0.7) ? 0 : job.size());
+    if (random.chance(0.2)) job.after(random.up_to(8s), [&job, nic] { job.dead_nics.insert(nic); });
+  }
+}
+
+/// Each proxy closes its host's connections during a cut, as if the peers had ended.
+void put_proxies_between(ElasticJob& job) {
+  job.tcp.is_signed = false;
+  job.tcp.has_ended = [&job, truly = job.tcp.has_ended](int watcher, const Witness::Card& card) {
+    return truly(watcher, card) || job.is_cut(static_cast<int>(card.port), watcher);
+  };
+}
+
+/// The finder has met a second process that claims the victim's rank.
+void report_duplicate(ElasticJob& job, int finder, int victim) {
+  if (finder == victim || !job.hosts[victim].is_alive()) return;
+  job.hosts[finder].run([&job, finder, card = job.process(victim).monitor.card()] {
+    Subscription subscription(job.process(finder).monitor, 1, 60s, true,
+                              {[](int) { return std::nullopt; }, [](int) { return "a rank"; }});
+    subscription.add(0, card);
+    subscription.report_replaced(0);
+  });
+}
+
+std::string history_of(const ElasticJob& job) {
+  std::string text;
+  for (const Career& career : job.careers) {
+    text += fmt::format("host {}:", career.host);
+    for (const Stay& stay : career.stays)
+      text += fmt::format(" [{}: {} of {}, {} sums]", stay.generation, stay.rank, stay.members.size(), stay.applied);
+    text += fmt::format(" {}\n", career.error ? career.error->what() : career.ended ? "ended" : "");
+  }
+  return text;
+}
+
 class Storm {
  public:
-  /// With `only_kills`, every process that is not killed must go on.
-  Storm(uint64_t seed, bool only_kills)
+  /// With `only_kills`, every process that is not killed must go on. A `harsh` storm has further kinds of fault.
+  Storm(uint64_t seed, bool only_kills, bool is_harsh)
       : random_(seed),
         only_kills_(only_kills),
-        job(2 + pick(random_.chance(0.2) ? 14 : 6), seed, ElasticJob::kSilence, only_kills || random_.chance(0.8)) {
+        is_harsh_(is_harsh),
+        job(2 + pick(random_.chance(0.2) ? 14 : 6), seed, ElasticJob::kSilence, only_kills || random_.chance(0.8),
+            is_harsh ? Cluster{2, 1 + static_cast<int>(seed % 3)} : Cluster()) {
     job.count = random_.chance(0.2) ? 20'000 : 16;
     job.pause = 200ms;
     job.pass(1s);
+    if (is_harsh) damage_the_cluster(job, random_.branch("cluster"));
+    if (is_harsh && !only_kills && random_.chance(0.25)) put_proxies_between(job);
     job.loss = random_.chance(0.5) ? 0 : random_.uniform() * 0.1;
     job.delay = [this](int) {
       if (is_raging_ && random_.chance(0.05)) fuse_ = pick(20 * job.size());
@@ -38,16 +81,7 @@ class Storm {
     job.pass(25s);
   }
 
-  std::string history() const {
-    std::string text = log_;
-    for (const Career& career : job.careers) {
-      text += fmt::format("host {}:", career.host);
-      for (const Stay& stay : career.stays)
-        text += fmt::format(" [{}: {} of {}, {} sums]", stay.generation, stay.rank, stay.members.size(), stay.applied);
-      text += fmt::format(" {}\n", career.error ? career.error->what() : career.ended ? "killed" : "");
-    }
-    return text;
-  }
+  std::string history() const { return log_ + history_of(job); }
 
  private:
   int pick(int bound) { return static_cast<int>(random_.below(bound)); }
@@ -56,7 +90,7 @@ class Storm {
   void strike() {
     const int host = pick(job.size());
     const Duration length = random_.up_to(7s);
-    const int kind = only_kills_ ? 0 : pick(4);
+    const int kind = only_kills_ ? 0 : pick(is_harsh_ ? 7 : 4);
     if (kind == 0) {
       note(fmt::format("kill {}", host));
       job.kill(host);
@@ -65,6 +99,16 @@ class Storm {
       note(fmt::format("pause {} for {}", host, to_string(length)));
       job.hosts[host].pause();
       job.after(length, [this, host] { job.hosts[host].is_paused() ? job.hosts[host].resume() : void(); });
+    } else if (kind == 4) {
+      note(fmt::format("deafen {} for {}", host, to_string(length)));
+      job.is_cut = [host](int, int to) { return to == host; };
+      job.after(length, [this] { job.separate({}); });
+    } else if (kind == 5) {
+      note(fmt::format("duplicate {}", host));
+      report_duplicate(job, pick(job.size()), host);
+    } else if (kind == 6) {
+      note(fmt::format("{} leaves", host));
+      job.leave(host);
     } else {
       std::set<int> side{host};
       for (int more = pick(job.size()); more > 0; --more) side.insert(pick(job.size()));
@@ -80,12 +124,14 @@ class Storm {
       if (!job.career(host).ended) continue;
       const int through = members[random_.below(members.size())];
       note(fmt::format("join {} through {}", host, through));
+      if (is_harsh_ && random_.chance(0.3)) job.after(random_.up_to(400ms), [this, host] { job.kill(host); });
       return job.join(host, through);
     }
   }
 
   Random random_;
   bool only_kills_;
+  bool is_harsh_;
   bool is_raging_ = true;
   int64_t fuse_ = -1;
   std::string log_;
@@ -96,12 +142,13 @@ class Storm {
 
 using ChangeSearch = testing::TestWithParam<int>;
 
-TEST_P(ChangeSearch, SurvivorsAgreeAndGoOnAndTheOthersAreTold) {
-  const uint64_t first = kSeedsPerShard * (uint64_t{kShards} * GTEST_FLAG_GET(random_seed) + GetParam());
+uint64_t first_seed(int shard) { return kSeedsPerShard * (uint64_t{kShards} * GTEST_FLAG_GET(random_seed) + shard); }
+
+void check_storms(uint64_t first, bool is_harsh) {
   uint64_t changed = 0;
-  for (uint64_t seed = first; seed < first + kSeedsPerShard && !HasFailure(); ++seed) {
+  for (uint64_t seed = first; seed < first + kSeedsPerShard && !testing::Test::HasFailure(); ++seed) {
     const bool only_kills = seed % 4 == 0;
-    const Storm storm(seed, only_kills);
+    const Storm storm(seed, only_kills, is_harsh);
     const ElasticJob& job = storm.job;
     SCOPED_TRACE(fmt::format("seed {}, loss {}, TCP {}\n{}", seed, job.loss, job.tcp.passes, storm.history()));
     ASSERT_EQ(check_record(job.careers), "");
@@ -124,9 +171,75 @@ TEST_P(ChangeSearch, SurvivorsAgreeAndGoOnAndTheOthersAreTold) {
   EXPECT_GT(changed, kSeedsPerShard / 3);
 }
 
+TEST_P(ChangeSearch, SurvivorsAgreeAndGoOnAndTheOthersAreTold) { check_storms(first_seed(GetParam()), false); }
+
+TEST_P(ChangeSearch, SoTheyDoOnADamagedClusterWithFalseDeaths) { check_storms(first_seed(GetParam()), true); }
+
+// A quorum is always alive here, so no change may wait for its timeout.
+TEST_P(ChangeSearch, TheFaultsOfOneHostExcludeNoOther) {
+  const uint64_t first = first_seed(GetParam());
+  for (uint64_t seed = first; seed < first + kSeedsPerShard; ++seed) {
+    Random random(seed);
+    const auto pick = [&](int bound) { return static_cast<int>(random.below(bound)); };
+    const int each = 1 + pick(3);
+    const int machines = seed == first ? 66 / each : 3 + pick(4);
+    const int faulty = pick(machines);
+    const int kind = pick(6);
+    ElasticJob job(machines * each, seed, 4s, random.chance(0.8), {2, each});
+    job.count = kind == 5 ? 2000 : 16;
+    job.pause = seed == first ? 900ms : 300ms;
+    job.pass(1s + random.up_to(1s));
+    job.loss = random.chance(0.5) ? 0 : 0.03;
+    damage_the_cluster(job, random.branch("cluster"));
+    const int ways = 1 + pick(3);
+    const auto is_hit = [=](int from, int to) {
+      return from / each != to / each &&
+             (((ways & 1) != 0 && from / each == faulty) || ((ways & 2) != 0 && to / each == faulty));
+    };
+    for (int host = faulty * each; host < (faulty + 1) * each; ++host) {
+      job.after(random.up_to(1s), [&job, host, kind] {
+        if (kind == 0) job.kill(host);
+        if (kind == 1) job.leave(host);
+        if (kind == 2) job.hosts[host].pause();
+      });
+    }
+    if (kind == 3 || kind == 4) job.is_cut = is_hit;
+    if (kind == 5) {
+      job.passes = [&](const sim::Datagram& datagram) {
+        return datagram.bytes.size() <= kMaxControlPacket ||
+               !is_hit(job.host_of(datagram.from), job.host_of(datagram.to));
+      };
+    }
+    const Duration length = 1s + random.up_to(15s);
+    job.pass(length);
+    job.passes = [](const sim::Datagram&) { return true; };
+    job.separate({});
+    for (sim::Host& host : job.hosts) host.resume();
+    job.pass(8s);
+    for (int host = faulty * each; host < (faulty + 1) * each; ++host) {
+      if (!job.career(host).ended) continue;
+      job.join(host, (host + each) % job.size());
+      if (random.chance(0.3)) job.after(random.up_to(400ms), [&job, host] { job.kill(host); });
+    }
+    job.pass(12s);
+    SCOPED_TRACE(fmt::format("seed {}: fault {} of {} on machine {} of {} ranks for {}, loss {}, TCP {}\n{}", seed,
+                             kind, ways, faulty, each, to_string(length), job.loss, job.tcp.passes, history_of(job)));
+    ASSERT_EQ(check_record(job.careers), "");
+    const std::vector<int> working = job.working();
+    std::vector<int> harmed;
+    for (int host = 0; host < job.size(); ++host) {
+      const Career& career = job.career(host);
+      if (host / each == faulty && career.ended && (!career.error || !career.stays.empty())) continue;
+      if (std::ranges::count(working, host) == 0 || career.longest_stall >= job.options().timeout)
+        harmed.push_back(host);
+    }
+    EXPECT_THAT(harmed, testing::IsEmpty());
+  }
+}
+
 // One side asks late, and by then may have seen the deaths of ranks that voted, at any step of their change.
 TEST_P(ChangeSearch, DeathsThatShowAcrossALastingPartitionLetNoSecondSideGoOn) {
-  const uint64_t first = kSeedsPerShard * (uint64_t{kShards} * GTEST_FLAG_GET(random_seed) + GetParam());
+  const uint64_t first = first_seed(GetParam());
   uint64_t went_on = 0;
   for (uint64_t seed = first; seed < first + kSeedsPerShard; ++seed) {
     Random random(seed);

@@ -394,7 +394,7 @@ TEST(DeathsWithAllNeighbours, ShowAfterOneSilenceAtAnyMomentOfABarrier) {
   }
 }
 
-TEST(OpenBug, WithoutTcpAnAbortIsNotHeardOnceAllNeighboursHaveExited) {
+TEST(Abort, IsHeardAlthoughAllNeighboursHaveJustEndedUnseen) {
   EndingJob job(8, false);
   for (const int rank : {0, 2, 4, 5, 7}) job.hosts[rank].kill();
   job.abort(6, "enough");
@@ -402,10 +402,7 @@ TEST(OpenBug, WithoutTcpAnAbortIsNotHeardOnceAllNeighboursHaveExited) {
   job.hosts[6].kill();
   job.receive_from(1, 6);
   job.pass(2s);
-  const bool is_heard = job.outcomes[1].time.has_value();
-  job.pass(kTimeout);
-  ASSERT_THAT(job.error_of(1), HasSubstr("rank 6"));
-  expect_known_fault(!is_heard, job.error_of(1));
+  EXPECT_THAT(job.error_of(1), HasSubstr("rank 6 aborted the group: enough"));
 }
 
 TEST(AnySource, WaitsForItsWholeTimeoutAndThenNamesTheAbsentRanks) {
