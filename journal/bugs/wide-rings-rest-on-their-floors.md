@@ -1,6 +1,4 @@
-# Wide rings on a short buffer are no faster than under `fair`
-
-**Still open.**
+# Wide rings on a short buffer were no faster than under `fair`
 
 ## Found by
 
@@ -17,15 +15,28 @@ The allowed noise and the fast level take 110 µs of the buffer, so two flows ar
 
 ## Fix
 
-None. A floor that obeys the knee helps the rings, but doubles the late bursts of unlike jobs.
+While the buffer overflows, a flow's floor falls with its lead over its job's slowest flow. That flow keeps its whole floor, and the job ends when it does. Jobs of one flow, and runs with no loss, are exactly as before.
+
+These are whole-run slowdowns over the first 4 s, which hold 10 to 14 iterations. Rings of 6 played three or five seeds, and rings of 24 two.
+
+| The floor's factor | Rings of 6 | Rings of 24 |
+| --- | --- | --- |
+| None | 1.64, with 2.0% lost | 1.71, with 2.2% lost |
+| `exp(-4 lead)` | 1.49 | 1.68 |
+| `exp(-9 lead)`, as for the weight | 1.24 | 1.50 |
+| The same, but only for what the knee and the cut spare | 1.41 | |
+| `exp(-18 lead)` | 1.17 | 1.46 |
+| **`exp(-25 lead)`, in full from 0.3% of loss** | 1.10, with 0.7% lost | 1.30, with 1.0% lost |
+
+The condition on loss is needed because a report can come from an unrelated burst, as in a pipeline.
 
 ## Cost
 
-None, since nothing has changed.
+A flow that hears such a report loses its floor while its buffer overflows.
 
 ## Test
 
-`sharing/wide-rings-are-no-faster-than-fair`, which is expected to fail.
+`WideRings.TakeTurnsOnAShortBuffer`, `Law.TakesTheFloorFromAFlowThatLeads*` and `sharing/wide-rings-are-no-faster-than-fair`.
 
 ## Tried and failed
 
@@ -44,4 +55,12 @@ The rings ran for under 20 iterations on one or two seeds, which differ by 0.1. 
 | The knee and the cut, with no fast level (`fast_level=0.00013`) | 1.17 | | |
 | No floor at all | 1.04 | | |
 
-Two ideas are untried. The fast level could shrink where the buffer overflows. And only a flow that leads its job could lose its floor there, which would leave jobs of one flow as they are.
+A second search used rings of 6, which ran at 1.64, and 24 mixes with 50 late bursts.
+
+| Attempt | Rings of 6 | Late in the mixes |
+| --- | --- | --- |
+| The fast level's addition shrinks with the buffer | 1.46 | 119 |
+| Loss cuts a floor that by itself asks for the whole buffer | 1.51 | 93 |
+| The path's factor comes later | 1.54 | 62 |
+| A knee at 75% of the buffer | 1.55 | 60 |
+| The floor stops growing at 1.4 | 1.65 | 55 |

@@ -1,27 +1,36 @@
 #include "control/bid.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace taketurns {
+namespace {
+
+// This is more than Params::lead_penalty, since flows on their floors stay within a few percent of each other.
+constexpr double kFloorsLeadPenalty = 25;
+// Bursts that only open together lose less.
+constexpr double kLossOfFullBuffer = 0.003;
+
+}  // namespace
 
 Bid::Bid(const FlowSetup& setup)
     : params_(setup.params), is_flat_(setup.policy == Policy::fair), burst_weight_(params_, setup.trunks()) {}
 
-void Bid::on_sample(const FlowSample& flow, const FlowGauge& gauge, Rate unit) {
+void Bid::on_sample(const FlowSample& flow, const FlowGauge& gauge, Rate unit, double loss) {
   if (!moves(flow)) {
     weight_ = params_.flat_weight;
     floor_ = params_.flat_floor * weight_;
     opening_.end();
   } else {
-    follow_burst(flow, gauge, unit);
+    follow_burst(flow, gauge, unit, loss);
   }
   weight_ *= flow.bid_part;
   floor_ *= flow.bid_part;
 }
 
 // Solo times go by what the flow has measured, so a faster NIC buys nothing.
-void Bid::follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit) {
+void Bid::follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit, double loss) {
   const BurstProgress& burst = *flow.burst;
   const Rate best = std::min(gauge.peak().alone(), gauge.peak().limit() * flow.nic_part);
   const Rate due =
@@ -41,6 +50,9 @@ void Bid::follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit
   // only as far as a flow with a great weight would keep its pace.
   const double patience = gauge.has_computed() && !burst.overlapped ? BurstWeight::patience(position.solo_time) : 0;
   floor_ = burst_weight_.floor(std::max(0.0, position.age - due * excused_ / size), own, patience);
+  // A crowd's floors can fill a short buffer, and leave its weights no room to set an order. A flow that is ahead of
+  // its job then gives way, which costs the job nothing.
+  floor_ *= std::exp(-kFloorsLeadPenalty * position.lead * std::min(1.0, loss / kLossOfFullBuffer));
   excused_ += gauge.elapsed() * std::max(0.0, 1 - params_.crowd_weight * burst_weight_.path() * (unit / due));
 
   if (const std::optional<BurstProgress> opening = opening_.follow(burst, flow.backlog)) {

@@ -16,8 +16,8 @@ class Bid {
     burst_weight_.on_burst(now, gauge.is_fast() ? params_.pause_bonus : 0);
     excused_ = {};
   }
-  /// `unit` is the rate that a weight of 1 buys at present.
-  void on_sample(const FlowSample& flow, const FlowGauge& gauge, Rate unit);
+  /// `unit` is the rate that a weight of 1 buys at present. `loss` is the part that overflows have lately taken.
+  void on_sample(const FlowSample& flow, const FlowGauge& gauge, Rate unit, double loss);
 
   /// Whether the weight changes along a burst.
   bool moves(const FlowSample& flow) const { return !is_flat_ && flow.burst; }
@@ -26,7 +26,7 @@ class Bid {
   double floor() const { return floor_; }
 
  private:
-  void follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit);
+  void follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit, double loss);
 
   const Params& params_;
   const bool is_flat_;

@@ -115,6 +115,17 @@ TEST_P(Sampled, EveryBurstKeepsTheBound) {
 
 INSTANTIATE_TEST_SUITE_P(, Sampled, testing::ValuesIn(samples()), testing::PrintToStringParamName());
 
+// Exact fair sharing gives 1.69.
+TEST(WideRings, TakeTurnsOnAShortBuffer) {
+  double sum = 0;
+  for (const uint64_t seed : seeds(3)) {
+    const JudgedRun played(own_scenario("wide-rings-on-a-short-buffer", seed, true));
+    EXPECT_EQ(played.verdicts.promises[2].outcome, Verdict::Outcome::kept) << played.summary();
+    sum += played.slowdown();
+  }
+  EXPECT_LT(sum / 3, 1.3);
+}
+
 TEST(SharedPolicer, NeitherJobFloodsItForGood) {
   MissCount misses;
   for (const uint64_t seed : seeds(12)) {

@@ -243,6 +243,18 @@ TEST(Law, KeepsTheFloorOfAnOverdueFlowWhateverItsPeerReports) {
   EXPECT_GT(Flow(Policy::taketurns, ahead, 100us).law.weight(), 1);
 }
 
+TEST(Law, TakesTheFloorFromAFlowThatLeadsItsJobWhileTheBufferOverflows) {
+  BurstProgress ahead = overdue(0.2);
+  ahead.slowest = 0.1;
+  Flow flow(Policy::taketurns, ahead, 100us);
+  const double floor = flow.law.weight();
+  for (int trip = 1; trip <= 300; ++trip) {
+    flow.meet(100us);
+    if (trip % 10 == 0) flow.law.on_lost(flow.sample.packet, flow.sample.path.sent, flow.sample.now);
+  }
+  EXPECT_LT(flow.law.weight(), 0.3 * floor);
+}
+
 TEST(Law, KeepsTheFloorOfAnOverdueFlowThroughLightLossBehindAQueue) {
   Flow flow(Policy::taketurns, overdue(0.1), 100us);
   const double floor = flow.law.weight();
