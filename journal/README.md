@@ -117,6 +117,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [waiting-on-many-streams](waiting-on-many-streams.md) | Offer a level-triggered watch for each blocking call. | Stands |
 | [statistics-and-events](statistics-and-events.md) | Describe each statistic once, keep a ring of events, and export only the public interface. | Stands |
 | [status](status.md) | Have each process write its activity to a folder, and judge the files with pure functions. | Stands |
+| [record-of-waits](record-of-waits.md) | Record whom each rank waits for, and let `status` and the alerts judge the same facts. | Stands |
 | [pytorch-backend](pytorch-backend.md) | Separate copying a result back from running the caller's callbacks. | Stands |
 | [handlers-and-pairing](handlers-and-pairing.md) | Run signal handlers after a wait, and pair collectives by their calls, with labels. | Stands |
 | [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Its keys are replaced by users-key, and its staging by nccl-speed |

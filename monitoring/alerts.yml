@@ -9,7 +9,7 @@ groups:
         expr: rate(taketurns_rank_waiting_seconds_total[2m]) and rate(taketurns_rank_collectives_total[2m]) > 0 and taketurns:live
       - alert: TaketurnsRankHung
         expr: >-
-          taketurns_rank_current_wait_seconds == 0 and taketurns_rank_collectives_total > 0 and taketurns:live
+          taketurns_rank_current_wait_seconds == 0 and taketurns_rank_inactive_seconds > 15 and taketurns:live
           and on (training_job) (taketurns_rank_current_wait_seconds > 15 and taketurns:live)
         labels: {severity: critical}
         annotations:

@@ -8,6 +8,7 @@ namespace taketurns::collective {
 namespace {
 
 constexpr size_t kMaxDeaths = 8;
+constexpr size_t kMaxMessageWaits = 16;
 
 // An address's zone differs between hosts, and so is left out.
 uint64_t id_of(const GroupOptions& options) {
@@ -16,6 +17,8 @@ uint64_t id_of(const GroupOptions& options) {
   for (const int rank : options.job_ranks) text += fmt::format(" {}", rank);
   return extend_crc(0, std::as_bytes(std::span(text)));
 }
+
+bool is_failure(const std::optional<Error>& error) { return error && error->code() != ErrorCode::cancelled; }
 
 bool is_successor(const GroupOptions& options) { return options.generation.value_or(0) > 0; }
 
@@ -43,12 +46,16 @@ CallMeter::~CallMeter() {
   meter_->remove_group(entry_);
 }
 
-Completion CallMeter::collective(Completion completion) {
+Completion CallMeter::collective(const Plan& plan, Completion completion) {
   if (meter_ == nullptr) return completion;
-  completion.finish = [this, finish = std::move(completion.finish)](const std::optional<Error>& error, int source) {
+  for (const Input& input : plan.inputs) group_.carried += Bytes(input.size());
+  for (const Output& output : plan.outputs) group_.carried += Bytes(output.size());
+  completion.finish = [this, began = core_.now(), finish = std::move(completion.finish)](
+                          const std::optional<Error>& error, int source) {
     end_call();
     if (!error && group_.finished++ > 0) meter_->on_collective();
-    note(error);
+    if (is_failure(error) && group_.failed_collective == 0) group_.failed_collective = group_.finished + 1;
+    note(error, began);
     finish(error, source);
   };
   begin_call();
@@ -70,15 +77,17 @@ void CallMeter::end_call() {
 }
 
 // A receive may be posted long before it is needed, so only the application's own wait counts.
-Completion CallMeter::message(int peer, Completion completion) {
+Completion CallMeter::message(int peer, size_t size, Completion completion) {
   if (meter_ == nullptr || !completion.attention) return completion;
+  group_.carried += Bytes(size);
   const auto entry = messages_.insert(messages_.end(), {completion.id, job_rank(peer), completion.attention});
-  completion.finish = [this, entry, finish = std::move(completion.finish)](const std::optional<Error>& error,
-                                                                           int source) {
+  completion.finish = [this, entry, began = core_.now(), finish = std::move(completion.finish)](
+                          const std::optional<Error>& error, int source) {
     const Duration waited = entry->attention().waited;
+    if (is_failure(error) && waited > Duration() && group_.failed_peer < 0) group_.failed_peer = entry->peer;
     messages_.erase(entry);
     meter_->waiting().add_past(core_.now(), waited);
-    if (waited > Duration()) note(error);
+    if (waited > Duration() || !error) note(error, began);
     finish(error, source);
   };
   return completion;
@@ -90,24 +99,32 @@ void CallMeter::on_withdrawn(uint64_t id) {
 }
 
 void CallMeter::on_death(int rank) {
-  if (meter_ != nullptr && group_.dead.size() < kMaxDeaths && std::ranges::count(group_.dead, job_rank(rank)) == 0)
-    group_.dead.push_back(job_rank(rank));
+  if (meter_ == nullptr || group_.dead.size() == kMaxDeaths || std::ranges::count(group_.dead, job_rank(rank)) > 0)
+    return;
+  group_.dead.push_back(job_rank(rank));
+  meter_->on_death();
 }
 
-void CallMeter::note(const std::optional<Error>& error) {
-  if (error && error->code() != ErrorCode::cancelled) meter_->on_failure(error->what(), core_.now());
+void CallMeter::note(const std::optional<Error>& error, Time began) {
+  if (error) {
+    if (is_failure(error)) meter_->on_failed_call(error->what());
+    return;
+  }
+  ++group_.successes;
+  last_success_ = core_.awake();
+  meter_->on_successful_call(began);
 }
 
 GroupActivity CallMeter::describe() const {
   constexpr int kMaxMessagesRead = 1024;
   GroupActivity group = group_;
   if (unfinished_ > 0) group.collective_wait = core_.awake() - oldest_since_;
+  if (group.successes > 0) group.since_success = core_.awake() - last_success_;
   int left = kMaxMessagesRead;
   for (auto message = messages_.begin(); message != messages_.end() && left-- > 0; ++message) {
-    if (const Duration waited = message->attention().waited; waited > group.message_wait) {
-      group.message_wait = waited;
-      group.message_peer = message->peer;
-    }
+    const Duration waited = message->attention().waited;
+    if (waited > Duration() && group.message_waits.size() < kMaxMessageWaits)
+      group.message_waits.push_back({message->peer, waited});
   }
   return group;
 }

@@ -4,6 +4,7 @@
 
 #include "collective/completion.h"
 #include "core/core.h"
+#include "plan/plan.h"
 #include "platform/meter.h"
 #include "taketurns/group.h"
 
@@ -17,8 +18,8 @@ class CallMeter {
   ~CallMeter();
 
   /// These return a completion that also records the operation's end. It must not be called once this is gone.
-  Completion collective(Completion completion);
-  Completion message(int peer, Completion completion);
+  Completion collective(const Plan& plan, Completion completion);
+  Completion message(int peer, size_t size, Completion completion);
   /// The message's completion will never be called.
   void on_withdrawn(uint64_t id);
   /// These enclose any other call that waits for all ranks.
@@ -35,7 +36,7 @@ class CallMeter {
   };
 
   int job_rank(int rank) const { return rank < 0 || job_ranks_.empty() ? rank : job_ranks_[rank]; }
-  void note(const std::optional<Error>& error);
+  void note(const std::optional<Error>& error, Time began);
   GroupActivity describe() const;
 
   Core& core_;
@@ -43,7 +44,8 @@ class CallMeter {
   std::vector<int> job_ranks_;
   GroupActivity group_;
   int unfinished_ = 0;
-  Time oldest_since_;  // By Core::awake().
+  Time oldest_since_;  // These two are by Core::awake().
+  Time last_success_;
   std::list<Message> messages_;
   Meter::Groups::iterator entry_;
 };

@@ -59,7 +59,8 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
   if (succession_.is_ready() && !stopped_) abort("it called a collective after asking for the next generation");
-  order_.add(place, std::move(plan), meter_.collective(std::move(completion)));
+  completion = meter_.collective(plan, std::move(completion));
+  order_.add(place, std::move(plan), std::move(completion));
   check_held_calls();
 }
 
@@ -73,12 +74,12 @@ void Communicator::give_up_place(CallOrder::Id place) {
 
 void Communicator::send(Input data, int destination, int tag, ElementType type, Completion completion) {
   if (stopped_) return completion.finish(stopped_, -1);
-  point_to_point_.send(data, destination, tag, type, meter_.message(destination, std::move(completion)));
+  point_to_point_.send(data, destination, tag, type, meter_.message(destination, data.size(), std::move(completion)));
 }
 
 void Communicator::receive(Output data, int source, int tag, ElementType type, Completion completion) {
   if (stopped_) return completion.finish(stopped_, -1);
-  point_to_point_.receive(data, source, tag, type, meter_.message(source, std::move(completion)));
+  point_to_point_.receive(data, source, tag, type, meter_.message(source, data.size(), std::move(completion)));
 }
 
 bool Communicator::withdraw(uint64_t id) {

@@ -184,8 +184,8 @@ class EndpointCore final : public Core {
     context_.events.record(level, kind, {}, [&] { return message; });
   }
 
-  void start_meter() override {
-    context_.meter = std::make_unique<Meter>(context_.clock, context_.settings.queue_budget);
+  void start_meter(std::function<void()> on_news) override {
+    context_.meter = std::make_unique<Meter>(context_.clock, context_.settings.queue_budget, std::move(on_news));
   }
   Meter* meter() override { return context_.meter.get(); }
   EndpointActivity activity() override { return sample_activity(context_, flows_); }

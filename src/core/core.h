@@ -74,7 +74,7 @@ class Core : public Transport {
   virtual void add_event(const LogEvent& event) = 0;
 
   /// Call it before any stream is opened. Until then meter() is null, and activity() must not be called.
-  virtual void start_meter() = 0;
+  virtual void start_meter(std::function<void()> on_news) = 0;
   virtual Meter* meter() = 0;
   virtual EndpointActivity activity() = 0;
 

@@ -56,7 +56,10 @@ Reactor::Reactor(const EndpointOptions& options, LogOptions log, std::shared_ptr
   core_->start_events(std::move(log));
   if (local_peers_) poller_.add(local_peers_->descriptor());
   status_ = telemetry::Registration::open([this] { post([this] { report_activity(false); }); });
-  if (status_) core_->start_meter();
+  if (status_)
+    core_->start_meter([this] {
+      if (status_) status_->hurry();
+    });
 }
 
 void Reactor::report_activity(bool is_closed) noexcept {

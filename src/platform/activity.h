@@ -47,26 +47,38 @@ struct PeerActivity {
   Duration clock_offset{-1};
   bool is_silent = false;
   bool has_unread = false;  ///< Messages wait for the peer's application.
+  bool is_delivering =
+      false;  ///< Data has been on its way without a pause since the last sample, and some has arrived.
 };
 
 /// The times in acks wrap around with this period.
 inline constexpr Duration kClockPeriod{int64_t{16} << 32};
 
-/// One rank's view of one group. Ranks are those of the job.
+/// The application's wait for an unfinished send or receive.
+struct MessageWait {
+  int peer = -1;  ///< Negative for any.
+  Duration length{};
+};
+
+/// One rank's view of one group.
 struct GroupActivity {
   uint64_t id = 0;  ///< The same on all its ranks.
   int rank = 0;
   int size = 0;
-  bool has_job_ranks = false;  ///< Otherwise they are only the group's own.
+  bool has_job_ranks = false;  ///< Otherwise the ranks here are only the group's own.
   bool is_successor = false;   ///< It is not the group's first generation.
   bool is_over = false;        ///< It has failed, been closed, or gone on as its next generation.
   Time opened;
   uint64_t called = 0;  ///< Collectives, with the join as the first, and a change of generation as the last.
   uint64_t finished = 0;
-  Duration collective_wait{};  ///< For how long the oldest unfinished one has been the oldest.
-  Duration message_wait{};     ///< The longest that the application has waited for an unfinished send or receive.
-  int message_peer = -1;       ///< Its peer, which is negative for any.
-  std::vector<int> dead;       ///< The first few, in the order in which they were noticed.
+  Duration collective_wait{};              ///< For how long the oldest unfinished one has been the oldest.
+  std::vector<MessageWait> message_waits;  ///< The first few.
+  uint64_t successes = 0;                  ///< Of collectives, sends and receives.
+  Duration since_success{};
+  Bytes carried;                   ///< The sizes of the buffers that its calls were given.
+  uint64_t failed_collective = 0;  ///< The first to fail, counted as in `called`.
+  int failed_peer = -1;            ///< That of the first send or receive to fail.
+  std::vector<int> dead;           ///< The first few, in the order in which they were noticed.
 };
 
 struct EndpointActivity {
@@ -88,6 +100,7 @@ struct EndpointActivity {
   bool expects_data = false;  ///< The application has asked for a message that has not come.
   std::string failure;        ///< The error of the latest operation or stream to fail.
   Time failed;
+  bool has_failed_call = false;  ///< That error ended a call of the application, and none has succeeded since.
   std::vector<Segment> sending;
   std::vector<Segment> waiting;  ///< In collectives, and in the sends and receives of groups.
   std::vector<PeerActivity> peers;

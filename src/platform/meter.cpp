@@ -89,6 +89,7 @@ void Meter::on_flow(Flow& flow, const FlowReading& reading) {
   flow.unreported += counts;
   flow.updated = now;
   flow.busy_streams += reading.change;
+  flow.has_paused |= flow.busy_streams == 0;
   total_ += counts;
   sending_.update(now, reading.change, reading.delivered, reading.queue, reading.is_overlapped);
 }
@@ -97,9 +98,13 @@ void Meter::report(Flow& flow, const Address& address, PeerActivity peer) {
   if (peer.endpoint == 0) return;
   Peer& known = peers_[peer.endpoint];
   peer.rank = known.activity.rank;
+  peer.is_delivering = !std::exchange(flow.has_paused, flow.busy_streams == 0) && flow.unreported.delivered > Bytes();
   peer.total = known.activity.total + std::exchange(flow.unreported, {});
   if (peer.clock_offset < Duration()) peer.clock_offset = known.activity.clock_offset;
-  if (std::exchange(known.is_current, true)) peer.has_unread |= known.activity.has_unread;
+  if (std::exchange(known.is_current, true)) {
+    peer.has_unread |= known.activity.has_unread;
+    peer.is_delivering |= known.activity.is_delivering;
+  }
   known.activity = std::move(peer);
   known.address = address;
   known.reported = clock_.now();
@@ -110,8 +115,9 @@ Meter::Groups::iterator Meter::add_group(Group group) {
   // The job has recovered from whatever failed before.
   if (const GroupActivity activity = group.describe(); activity.is_successor) {
     last_succession_ = activity.opened;
-    failure_.clear();
+    recover(activity.opened);
   }
+  on_news_();  // Its peers name this process by its rank here, and it may die soon.
   return groups_.insert(groups_.end(), std::move(group));
 }
 
@@ -152,9 +158,27 @@ void Meter::name_peers() {
 }
 
 void Meter::on_failure(const char* message, Time time) noexcept {
-  if (time <= last_succession_ || (!failure_.empty() && time <= failed_)) return;
+  if (has_failed_call_ || time <= last_recovery_ || (!failure_.empty() && time <= failed_)) return;
   despite_exceptions([&] { failure_ = message; });
   failed_ = time;
+}
+
+// The first error tells the cause, and later ones only repeat it.
+void Meter::on_failed_call(const char* message) noexcept {
+  if (std::exchange(has_failed_call_, true)) return;
+  despite_exceptions([&] { failure_ = message; });
+  failed_ = clock_.now();
+  on_news_();
+}
+
+void Meter::on_successful_call(Time began) noexcept {
+  if (began > failed_) recover(began);
+}
+
+void Meter::recover(Time time) noexcept {
+  last_recovery_ = std::max(last_recovery_, time);
+  failure_.clear();
+  has_failed_call_ = false;
 }
 
 EndpointActivity Meter::sample() {
@@ -165,6 +189,7 @@ EndpointActivity Meter::sample() {
                        .queue_budget = queue_budget_,
                        .failure = failure_,
                        .failed = failed_,
+                       .has_failed_call = has_failed_call_,
                        .sending = sending_.recent(now),
                        .waiting = waiting_.recent(now)};
   all.total.busy = sending_.total();
@@ -175,9 +200,12 @@ EndpointActivity Meter::sample() {
   name_peers();
   for (auto& [id, peer] : peers_) {
     if (turns) peer.older = std::exchange(peer.newer, peer.activity.total);
-    if (!std::exchange(peer.is_current, false)) peer.activity.is_silent = peer.activity.has_unread = false;
+    if (!std::exchange(peer.is_current, false))
+      peer.activity.is_silent = peer.activity.has_unread = peer.activity.is_delivering = false;
     PeerActivity& activity = all.peers.emplace_back(peer.activity);
     activity.address = to_string(peer.address);
+    // The job has gone on without it.
+    if (activity.rank < 0 && last_succession_ != Time()) activity.is_silent = false;
     activity.recent = activity.total - peer.older;
   }
   all.groups = current_groups();

@@ -45,7 +45,8 @@ class Meter {
     Bytes retransmitted;
     int busy_streams = 0;
     Time updated;
-    Duration high_queue{};  // The longest lately, which was seen at the following time.
+    bool has_paused = true;  // Since the last report.
+    Duration high_queue{};   // The longest lately, which was seen at the following time.
     Time high_queue_seen;
   };
 
@@ -63,7 +64,10 @@ class Meter {
   };
   using Groups = std::list<Group>;
 
-  Meter(const Clock& clock, Duration queue_budget) : clock_(clock), queue_budget_(queue_budget) {}
+  /// `on_news` asks for the files to be written at once.
+  Meter(
+      const Clock& clock, Duration queue_budget, std::function<void()> on_news = [] {})
+      : clock_(clock), queue_budget_(queue_budget), on_news_(std::move(on_news)) {}
 
   void on_flow(Flow& flow, const FlowReading& reading);
   /// Takes over the flow's counts. `peer` gives the rest.
@@ -73,7 +77,12 @@ class Meter {
   void remove_group(Groups::iterator group) noexcept;
   SegmentLog& waiting() { return waiting_; }
   void on_collective() { ++collectives_; }
+  /// A stream has failed, which the application may get over.
   void on_failure(const char* message, Time time) noexcept;
+  void on_failed_call(const char* message) noexcept;
+  /// If the call began after the last failure, the job has recovered.
+  void on_successful_call(Time began) noexcept;
+  void on_death() const { on_news_(); }
 
   /// Fills in all but what the core's statistics give. Every flow must have reported since the last call.
   EndpointActivity sample();
@@ -91,9 +100,11 @@ class Meter {
   bool is_superseded(const GroupActivity& group) const { return group.is_over && group.opened < last_succession_; }
   std::vector<GroupActivity> current_groups() const;
   void name_peers();
+  void recover(Time time) noexcept;
 
   const Clock& clock_;
   const Duration queue_budget_;
+  const std::function<void()> on_news_;
   SegmentLog sending_;
   SegmentLog waiting_;
   TrafficCounts total_;
@@ -103,8 +114,10 @@ class Meter {
   Groups groups_;
   std::vector<GroupActivity> closed_groups_;
   Time last_succession_;  // When a group last went on as its next generation.
+  Time last_recovery_;
   std::string failure_;
   Time failed_;
+  bool has_failed_call_ = false;
 };
 
 }  // namespace taketurns

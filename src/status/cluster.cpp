@@ -117,6 +117,7 @@ void read_endpoints(Rank& rank, double correction, Duration now) {
       if (&group == main && group.is_successor && !group.has_job_ranks) rank.regrouped = origin + seconds(group.opened);
     }
     rank.expects_data |= endpoint.expects_data && !endpoint.is_closed;
+    rank.has_failed_call |= endpoint.has_failed_call;
     if (!endpoint.failure.empty() && (rank.failure.empty() || origin + seconds(endpoint.failed) > rank.failed)) {
       rank.failure = endpoint.failure;
       rank.failed = origin + seconds(endpoint.failed);
@@ -135,6 +136,7 @@ void read_flows(Job& job) {
     flow.busy = std::max(flow.busy, to_seconds(peer.recent.busy));  // Shards send side by side.
     flow.is_silent |= peer.is_silent;
     flow.has_unread |= peer.has_unread;
+    flow.is_delivering |= peer.is_delivering;
     Rank& sender = job.ranks[from.process];
     sender.nic_rate = std::max(sender.nic_rate, peer.nic_rate.bytes_per_second());
     job.ranks[to.process].address = peer.address;  // Its own may be a wildcard.
@@ -148,9 +150,7 @@ void keep_last_generation(std::vector<Rank>& ranks) {
   const double began = newest.regrouped;
   if (std::isinf(began)) return;
   const GroupActivity& last = *telemetry::main_group(*newest.snapshot);
-  const auto is_member = [&last](const Rank& rank) {
-    return std::ranges::count(rank.groups, last.id, &GroupActivity::id) > 0;
-  };
+  const auto is_member = [&last](const Rank& rank) { return rank.group(last.id) != nullptr; };
   // Until every member has said that it is one, any other process may be a member whose file is out of date.
   if (std::ranges::count_if(ranks, is_member) >= last.size) {
     std::erase_if(ranks, [&](const Rank& rank) {

@@ -35,11 +35,17 @@ struct Flow {
   double busy = 0;
   bool is_silent = false;
   bool has_unread = false;
+  bool is_delivering = false;
 };
 
 struct Rank {
   bool is_stale() const { return !snapshot->has_ended && written < -kStaleAfter; }
   bool is_running() const { return !snapshot->has_ended && !is_stale(); }
+  /// Null if it has no such group.
+  const GroupActivity* group(uint64_t id) const {
+    const auto found = std::ranges::find(groups, id, &GroupActivity::id);
+    return found != groups.end() ? &*found : nullptr;
+  }
 
   const Snapshot* snapshot = nullptr;
   int number = -1;  ///< Negative if unknown.
@@ -55,6 +61,7 @@ struct Rank {
   bool expects_data = false;
   std::string failure;
   double failed = 0;
+  bool has_failed_call = false;
 };
 
 struct Job {

@@ -11,6 +11,7 @@ inline constexpr double kHungAfter = 15;
 struct Finding {
   enum class Kind : uint8_t {
     dead,
+    failed,  ///< A call has failed, and no rank is known to have died.
     silent,  ///< Frozen, cut off, or on a host that has died.
     stuck,   ///< Its application has not made the call that the others wait in.
     deadlock,
@@ -36,6 +37,7 @@ struct Stall {
   std::optional<Finding> hang;
 };
 
+std::optional<Finding> find_failure(const Job& job);
 Stall find_stall(const Job& job);
 std::vector<Finding> find_stragglers(const Job& job);
 /// A link that the job shares with others may be slow or drop packets, so less is held against one path of such a job.

@@ -34,6 +34,7 @@ struct Rhythm {
   double period = 0;
   double jitter = 0;
   double phase = 0;
+  bool is_periodic = true;
 };
 
 /// A job's sending on a grid of times that all jobs share. It is known from `first` up to `end`.
@@ -76,7 +77,7 @@ Rhythm rhythm_of(const Job& job) {
     if (pauses.size() < 2) continue;
     if (const Rhythm own = rhythm_of(pauses); !slowest || own.period > slowest->period) slowest = own;
   }
-  return slowest.value_or(Rhythm{.period = 1});
+  return slowest.value_or(Rhythm{.period = 1, .is_periodic = false});
 }
 
 Series series_of(const Job& job) {
@@ -174,6 +175,7 @@ Traffic traffic_of(const Series& own, const std::vector<const Series*>& rivals) 
   const double rate =
       std::max(alone.bytes > 0.05 * all.bytes ? alone.bytes / alone.busy : own.top_rate, all.bytes / all.busy);
   return {.period = own.rhythm.period,
+          .is_periodic = own.rhythm.is_periodic,
           .jitter = own.rhythm.jitter,
           .phase = own.rhythm.phase,
           .burst_bytes = all.bytes * own.rhythm.period / window,

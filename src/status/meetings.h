@@ -6,9 +6,10 @@ namespace taketurns::status {
 
 /// A job's recent use of the network, over all its ranks. Parts are of the time for which it was observed.
 struct Traffic {
-  double period = 0;  ///< The mean time from one burst to the next. Zero if it has sent nothing.
-  double jitter = 0;  ///< The standard deviation of its computing time.
-  double phase = 0;   ///< The time from now to its next burst, if it keeps its period.
+  double period = 0;         ///< The mean time from one burst to the next. Zero if it has sent nothing.
+  bool is_periodic = false;  ///< Otherwise it has shown no pauses, and its traffic is counted in periods of a second.
+  double jitter = 0;         ///< The standard deviation of its computing time.
+  double phase = 0;          ///< The time from now to its next burst, if it keeps its period.
   double burst_bytes = 0;
   double sending_part = 0;
   double shared_part = 0;   ///< It sent while a job that it meets did.

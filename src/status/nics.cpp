@@ -19,6 +19,8 @@ constexpr double kMinLoss = 0.003;
 constexpr double kMinLostBytes = 30e3;
 // A slow flow has at most this part of the rate of the job's faster ones.
 constexpr double kMaxRatePart = 0.65;
+// More faulty hosts than this point to a link that they share.
+constexpr size_t kMaxFaultyHosts = 8;
 
 struct Path {
   double rate() const { return bytes / busy; }
@@ -87,6 +89,22 @@ std::vector<size_t> common_ends(const std::vector<Path>& paths) {
   return ends;
 }
 
+/// Parts the paths into few sets, each of which has a host at one end of all its paths.
+std::vector<std::vector<Path>> by_common_host(std::vector<Path> paths) {
+  std::vector<std::vector<Path>> sets;
+  while (!paths.empty()) {
+    if (sets.size() == kMaxFaultyHosts) return {};
+    std::map<size_t, std::vector<Path>> by_end;
+    for (const Path& path : paths) {
+      for (const size_t end : {path.from, path.to}) by_end[end].push_back(path);
+    }
+    const auto most = std::ranges::max_element(by_end, {}, [](const auto& entry) { return entry.second.size(); });
+    sets.push_back(most->second);
+    std::erase_if(paths, [&](const Path& path) { return path.from == most->first || path.to == most->first; });
+  }
+  return sets;
+}
+
 Finding blame(const Job& job, const Hosts& hosts, Kind kind, const std::vector<size_t>& ends,
               const std::string& fault) {
   const std::vector<size_t> ranks = hosts.ranks_on(ends);
@@ -99,33 +117,36 @@ Finding blame(const Job& job, const Hosts& hosts, Kind kind, const std::vector<s
                       hosts.name(ends[0]), hosts.name(ends[1]), fault)};
 }
 
-std::optional<Finding> find_lossy(const Job& job, const Hosts& hosts, std::vector<Path> paths, size_t most_ends) {
+std::vector<Finding> find_lossy(const Job& job, const Hosts& hosts, std::vector<Path> paths, size_t most_ends) {
   const auto loss = [](const Path& path) { return path.lost >= kMinLostBytes ? path.lost / path.bytes : 0; };
   std::ranges::sort(paths, std::greater(), loss);
   const double worst = paths.empty() ? 0 : loss(paths.front());
-  if (worst < kMinLoss) return std::nullopt;
-  // Healthy paths lose a little too, so only the worst are asked for their common host.
-  std::vector<Path> lossy;
-  std::vector<size_t> ends;
-  for (const Path& path : paths) {
-    lossy.push_back(path);
-    if (loss(path) < worst / 4 || common_ends(lossy).empty()) break;
-    ends = common_ends(lossy);
+  if (worst < kMinLoss) return {};
+  // Healthy paths lose a little too, so only the worst are asked for their common hosts.
+  const auto mild = std::ranges::find_if(paths, [&](const Path& path) { return loss(path) < worst / 4; });
+  std::vector<Finding> findings;
+  for (const std::vector<Path>& lossy : by_common_host({paths.begin(), mild})) {
+    const std::vector<size_t> ends = common_ends(lossy);
+    const double own = loss(lossy.front());
+    if (ends.size() > most_ends || own < std::max(kMinLoss, worst / 2)) continue;
+    findings.push_back(
+        blame(job, hosts, Kind::lossy_nic, ends, fmt::format("loses {:.1f}% of its packets", 100 * own / (1 + own))));
+    std::erase_if(paths, [&](const Path& path) {
+      return std::ranges::all_of(ends, [&](size_t end) { return end == path.from || end == path.to; });
+    });
   }
   Path rest{};
   for (const Path& path : paths) {
-    if (std::ranges::all_of(ends, [&](size_t end) { return end == path.from || end == path.to; })) continue;
     rest.bytes += path.bytes;
     rest.lost += path.lost;
   }
-  if (ends.size() > most_ends || rest.lost > worst / 4 * rest.bytes) return std::nullopt;
-  return blame(job, hosts, Kind::lossy_nic, ends,
-               fmt::format("loses {:.1f}% of its packets", 100 * worst / (1 + worst)));
+  if (rest.lost > worst / 4 * rest.bytes || (paths.empty() && findings.size() > 1)) findings.clear();
+  return findings;
 }
 
 std::string rate_text(double bytes_per_second) { return to_string(Rate::bytes_per_second(bytes_per_second)) + "/s"; }
 
-std::optional<Finding> find_slow(const Job& job, const Hosts& hosts, const std::vector<Path>& paths, size_t most_ends) {
+std::vector<Finding> find_slow(const Job& job, const Hosts& hosts, const std::vector<Path>& paths) {
   std::vector<Path> sorted = paths;
   std::ranges::sort(sorted, {}, &Path::rate);
   // The slow paths are those below the widest gap between two rates.
@@ -135,9 +156,6 @@ std::optional<Finding> find_slow(const Job& job, const Hosts& hosts, const std::
     const double part = sorted[index - 1].rate() / sorted[index].rate();
     if (part < narrowest) std::tie(narrowest, count) = std::pair(part, index);
   }
-  const std::vector<Path> slow(sorted.begin(), sorted.begin() + static_cast<ptrdiff_t>(count));
-  const std::vector<size_t> ends = common_ends(slow);
-  if (ends.empty() || ends.size() > most_ends) return std::nullopt;
   // A host with many peers divides its rate among them, so the sums at a path's busier end must differ too.
   std::map<size_t, Path> sent, received;
   for (const Path& path : paths) {
@@ -146,33 +164,40 @@ std::optional<Finding> find_slow(const Job& job, const Hosts& hosts, const std::
       sum->busy = std::max(sum->busy, path.busy);
     }
   }
-  std::vector<double> own, others;
-  for (const Path& path : sorted) {
-    const bool is_slow = own.size() < count;
-    const double rate = !is_slow               ? std::max(path.rate(), sent[path.from].rate())
-                        : path.from == ends[0] ? sent[ends[0]].rate()
-                                               : received[ends[0]].rate();
-    (is_slow ? own : others).push_back(rate);
+  std::vector<double> others;
+  for (const Path& path : std::span(sorted).subspan(count))
+    others.push_back(std::max(path.rate(), sent[path.from].rate()));
+  sorted.resize(count);
+  std::vector<Finding> findings;
+  for (const std::vector<Path>& slow : by_common_host(sorted)) {
+    const std::vector<size_t> ends = common_ends(slow);
+    std::vector<double> own(slow.size());
+    std::ranges::transform(slow, own.begin(),
+                           [&](const Path& path) { return (path.from == ends[0] ? sent : received)[ends[0]].rate(); });
+    if (median(own) > kMaxRatePart * median(others)) continue;
+    findings.push_back(blame(job, hosts, Kind::slow_nic, ends,
+                             fmt::format("is slow: it carries {}, and the job's others {}", rate_text(median(own)),
+                                         rate_text(median(others)))));
   }
-  if (median(own) > kMaxRatePart * median(others)) return std::nullopt;
-  return blame(job, hosts, Kind::slow_nic, ends,
-               fmt::format("is slow: it carries {}, and the job's others {}", rate_text(median(own)),
-                           rate_text(median(others))));
+  return findings;
 }
 
 /// A link that has negotiated a low rate says so itself.
-std::optional<Finding> find_stated_slow(const Job& job, const Hosts& hosts, const std::vector<Path>& paths) {
+std::vector<Finding> find_stated_slow(const Job& job, const Hosts& hosts, const std::vector<Path>& paths) {
   std::set<std::pair<double, size_t>> rates;
   for (const Path& path : paths) {
     if (job.ranks[path.from].nic_rate > 0) rates.emplace(job.ranks[path.from].nic_rate, path.from);
   }
-  if (rates.size() < 2) return std::nullopt;
-  const auto [least, host] = *rates.begin();
-  const double next = std::next(rates.begin())->first;
-  if (least > kMaxRatePart * next) return std::nullopt;
-  return blame(
-      job, hosts, Kind::slow_nic, {host},
-      fmt::format("is slow: its rate is {}, and that of the job's others {}", rate_text(least), rate_text(next)));
+  if (rates.empty()) return {};
+  const double usual = std::next(rates.begin(), std::ssize(rates) / 2)->first;
+  std::vector<Finding> findings;
+  for (const auto& [rate, host] : rates) {
+    if (rate > kMaxRatePart * usual) break;
+    findings.push_back(blame(
+        job, hosts, Kind::slow_nic, {host},
+        fmt::format("is slow: its rate is {}, and that of the job's others {}", rate_text(rate), rate_text(usual))));
+  }
+  return findings;
 }
 
 }  // namespace
@@ -180,12 +205,10 @@ std::optional<Finding> find_stated_slow(const Job& job, const Hosts& hosts, cons
 std::vector<Finding> find_bad_nics(const Job& job, bool meets_others) {
   const Hosts hosts(job);
   const std::vector<Path> paths = hosts.busy_paths();
-  std::vector<Finding> findings;
-  const std::optional<Finding> lossy = find_lossy(job, hosts, paths, meets_others ? 1 : 2);
-  std::optional<Finding> slow = find_stated_slow(job, hosts, paths);
-  if (!slow && !meets_others) slow = find_slow(job, hosts, paths, 2);
-  if (lossy) findings.push_back(*lossy);
-  if (slow) findings.push_back(*slow);
+  std::vector<Finding> findings = find_lossy(job, hosts, paths, meets_others ? 1 : 2);
+  std::vector<Finding> slow = find_stated_slow(job, hosts, paths);
+  if (slow.empty() && !meets_others) slow = find_slow(job, hosts, paths);
+  std::ranges::move(slow, std::back_inserter(findings));
   return findings;
 }
 

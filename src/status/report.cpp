@@ -12,8 +12,10 @@ constexpr size_t kMaxSkippedShown = 5;
 
 std::string_view state_of(const Report& report, size_t job) {
   const std::optional<Finding>& hang = report.stalls[job].hang;
-  if (hang) return hang->kind == Finding::Kind::dead ? "failed" : "hung";
-  return report.jobs[job].is_running() ? "running" : "ended";
+  if (hang) return hang->kind == Finding::Kind::dead || hang->kind == Finding::Kind::failed ? "failed" : "hung";
+  if (report.jobs[job].is_running()) return "running";
+  const Rank& last = *std::ranges::max_element(report.jobs[job].ranks, {}, &Rank::written);
+  return last.snapshot->has_ended ? "ended" : "unknown";
 }
 
 std::string describe_job(const Report& report, size_t index, bool shows_user) {
@@ -37,10 +39,10 @@ std::string describe_job(const Report& report, size_t index, bool shows_user) {
   }
   if (!stale.empty()) text += fmt::format("  There is no recent file from {}.\n", name_ranks(job, stale));
   if (traffic.period > 0) {
-    text +=
-        fmt::format("  It sends {} every {}, for {:.0f}% of its time, and loses {:.1f}% of its time to other jobs.\n",
-                    to_string(Bytes(1) * std::min(traffic.burst_bytes, 1e18)), time_text(traffic.period),
-                    100 * traffic.sending_part, 100 * traffic.lost_part);
+    const std::string bursts = fmt::format("{} every {}, ", to_string(Bytes(1) * std::min(traffic.burst_bytes, 1e18)),
+                                           time_text(traffic.period));
+    text += fmt::format("  It sends {}for {:.0f}% of its time, and loses {:.1f}% of its time to other jobs.\n",
+                        traffic.is_periodic ? bursts : "", 100 * traffic.sending_part, 100 * traffic.lost_part);
   }
   return text;
 }
@@ -155,8 +157,8 @@ std::string to_json(const Report& report) {
                            {"processes", job.ranks.size()},
                            {"waiting_for", list(stall.awaited, stall.hang ? stall.hang->absent : nullptr)},
                            {"findings", findings},
-                           {"period_seconds", traffic.period},
-                           {"burst_bytes", std::round(traffic.burst_bytes)},
+                           {"period_seconds", traffic.is_periodic ? traffic.period : 0},
+                           {"burst_bytes", traffic.is_periodic ? std::round(traffic.burst_bytes) : 0},
                            {"sending_fraction", traffic.sending_part},
                            {"lost_fraction", traffic.lost_part}});
   }

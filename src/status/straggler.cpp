@@ -92,11 +92,13 @@ std::vector<Lateness> lateness_in_groups(const Job& job, double window) {
   return all;
 }
 
-/// The first pause that begins at about the same time as `own`.
+/// The pause that begins nearest to `own`, if that is at about the same time.
 std::optional<Pause> counterpart(const std::vector<Pause>& pauses, const Pause& own) {
   const double slack = own.length() / 2;
-  const auto found = std::ranges::lower_bound(pauses, own.start - slack, {}, &Pause::start);
-  return found != pauses.end() && found->start < own.start + slack ? std::optional(*found) : std::nullopt;
+  const std::span near(std::ranges::lower_bound(pauses, own.start - slack, {}, &Pause::start),
+                       std::ranges::lower_bound(pauses, own.start + slack, {}, &Pause::start));
+  if (near.empty()) return std::nullopt;
+  return std::ranges::min(near, {}, [&](const Pause& pause) { return std::abs(pause.start - own.start); });
 }
 
 // A straggler stops sending when its peers do, and begins again after them. A later stage of a pipeline begins after

@@ -54,6 +54,12 @@ void each_field(Is<PeerActivity> auto& peer, const auto& field) {
   field("clock_offset", peer.clock_offset);
   field("is_silent", peer.is_silent);
   field("has_unread", peer.has_unread);
+  field("is_delivering", peer.is_delivering);
+}
+
+void each_field(Is<MessageWait> auto& wait, const auto& field) {
+  field("peer", wait.peer);
+  field("length", wait.length);
 }
 
 void each_field(Is<GroupActivity> auto& group, const auto& field) {
@@ -67,8 +73,12 @@ void each_field(Is<GroupActivity> auto& group, const auto& field) {
   field("called", group.called);
   field("finished", group.finished);
   field("collective_wait", group.collective_wait);
-  field("message_wait", group.message_wait);
-  field("message_peer", group.message_peer);
+  field("message_waits", group.message_waits);
+  field("successes", group.successes);
+  field("since_success", group.since_success);
+  field("carried", group.carried);
+  field("failed_collective", group.failed_collective);
+  field("failed_peer", group.failed_peer);
   field("dead", group.dead);
 }
 
@@ -89,6 +99,7 @@ void each_field(Is<EndpointActivity> auto& endpoint, const auto& field) {
   field("expects_data", endpoint.expects_data);
   field("failure", endpoint.failure);
   field("failed", endpoint.failed);
+  field("has_failed_call", endpoint.has_failed_call);
   field("sending", endpoint.sending);
   field("waiting", endpoint.waiting);
   field("peers", endpoint.peers);

@@ -58,6 +58,12 @@ class Reporter {
     answered_.notify_all();
   }
 
+  void hurry() {
+    const std::lock_guard lock(mutex_);
+    has_news_ = is_hurried_ = true;
+    changed_.notify_all();
+  }
+
   void close(Entry source) {
     const std::lock_guard lock(mutex_);
     source->ask = nullptr;
@@ -107,10 +113,11 @@ class Reporter {
     std::unique_lock lock(mutex_);
     while (phase_ != Phase::finished) {
       const Time began = SteadyClock::now();
+      const bool was_hurried = std::exchange(is_hurried_, false);
       ask_all(lock);
       const bool is_last = phase_ == Phase::exiting;
       const bool has_ended = is_last || closed_ == sources_.size();
-      has_news_ = false;
+      has_news_ = is_hurried_;  // The samples may be from before that news.
       writing_since_ = SteadyClock::now();
       bool is_written = false;
       despite_exceptions([&] {
@@ -127,7 +134,8 @@ class Reporter {
       const auto is_exiting = [this] { return phase_ == Phase::exiting; };
       const Duration interval = has_ended && is_written ? kForever : is_idle_ ? kIdleInterval : kInterval;
       changed_.wait_until(lock, began + interval, [&] { return has_news_ || is_exiting(); });
-      if (closed_ < sources_.size()) changed_.wait_until(lock, began + kMinInterval, is_exiting);
+      if (closed_ < sources_.size())
+        changed_.wait_until(lock, began + kMinInterval, [&] { return (is_hurried_ && !was_hurried) || is_exiting(); });
       if (is_last || (is_exiting() && has_ended && !has_news_)) phase_ = Phase::finished;
     }
     changed_.notify_all();
@@ -187,6 +195,7 @@ class Reporter {
   size_t closed_ = 0;
   EndpointActivity retired_;
   bool has_news_ = false;
+  bool is_hurried_ = false;
   std::optional<Time> writing_since_;
 };
 
@@ -196,6 +205,7 @@ class Listed final : public Registration {
   ~Listed() override { reporter_.close(entry_); }
 
   void deliver(EndpointActivity activity) override { reporter_.deliver(entry_, std::move(activity)); }
+  void hurry() override { reporter_.hurry(); }
 
  private:
   Reporter& reporter_ = per_process<Reporter>();

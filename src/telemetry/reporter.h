@@ -17,6 +17,8 @@ class Registration {
 
   virtual ~Registration() = default;
   virtual void deliver(EndpointActivity activity) = 0;
+  /// Has the files written at once, since the process may be about to be killed.
+  virtual void hurry() = 0;
 };
 
 }  // namespace taketurns::telemetry

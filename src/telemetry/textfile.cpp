@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "telemetry/label.h"
-#include "telemetry/snapshot.h"
+#include "telemetry/waits.h"
 
 namespace taketurns::telemetry {
 namespace {
@@ -57,16 +57,19 @@ struct Gauges {
 
 Gauges gauges_of(const Snapshot& snapshot) {
   Gauges all;
+  for (const Wait& wait : waits_of(snapshot)) {
+    if (!wait.is_spare) all.current_wait = std::max(all.current_wait, wait.length);
+  }
   for (const EndpointActivity& endpoint : snapshot.endpoints) {
     if (endpoint.is_closed || snapshot.has_ended) continue;
-    for (const GroupActivity& group : endpoint.groups) {
-      all.current_wait = std::max({all.current_wait, group.collective_wait, group.message_wait});
-    }
+    if (endpoint.expects_data && !endpoint.sending.empty() && is_rank_without_groups(snapshot))
+      all.current_wait = kForever;
     for (const PeerActivity& peer : endpoint.peers) {
       ++all.peers;
       all.silent_peers += peer.is_silent ? 1 : 0;
     }
   }
+  all.current_wait = std::min(all.current_wait, time_without_work(snapshot));
   return all;
 }
 
@@ -112,7 +115,8 @@ std::string to_textfile(const Snapshot& snapshot) {
   add("rank_lost_seconds_total", sum.time_lost, "Time that bursts took beyond their time at the best rate.");
   add("rank_collectives_total", sum.collectives, "Collectives completed.");
   add("rank_waiting_seconds_total", sum.waited, "Time in the operations of groups. A straggler has the least.");
-  add("rank_current_wait_seconds", now.current_wait, "Age of the operation that it waits for now.");
+  add("rank_current_wait_seconds", now.current_wait, "For how long it has been held up by other ranks.");
+  add("rank_inactive_seconds", time_without_work(snapshot), "Time since a call succeeded or data was delivered.");
   add("rank_peers", now.peers, "Endpoints that it has lately sent to.");
   add("rank_silent_peers", now.silent_peers, "Those that do not answer.");
   add("rank_nics_down", sum.nics_down, "Named interfaces that do not work.");

@@ -103,8 +103,7 @@ TEST(Generations, AJobThatHasShrunkIsHealthy) {
 TEST(Generations, RanksAreNamedByTheirNewNumbers) {
   EXPECT_EQ(verdict(shrunk({.slow_rank = 1})), "straggler: rank 0 on h1");
   std::vector<Snapshot> files = shrunk({.stopped_for = 20s});
-  group(files[2]).message_wait = 20s;
-  group(files[2]).message_peer = 0;
+  group(files[2]).message_waits = {{0, 20s}};
   EXPECT_EQ(verdict(files), "stuck: rank 0 on h1");
 }
 
@@ -148,6 +147,19 @@ TEST(Nics, TheHostOnEveryBadPathIsNamed) {
   EXPECT_EQ(verdict(lossy), "lossy_nic: rank 1 on h1");
 }
 
+TEST(Nics, EachOfTwoBadHostsIsNamed) {
+  std::vector<Snapshot> slow = ModelledJob{.size = 8}.files(), lossy = slow, stated = slow;
+  for (const int sender : {0, 1, 3, 4}) {
+    peer(slow[sender]).recent.busy *= 2;
+    peer(lossy[sender]).recent.lost_without_queue = Bytes(1'000'000);
+  }
+  for (int rank = 0; rank < 8; ++rank)
+    peer(stated[rank]).nic_rate = Rate::bits_per_second(rank == 1 || rank == 4 ? 1e9 : 1e10);
+  EXPECT_EQ(verdict(slow), "slow_nic: rank 1 on h1slow_nic: rank 4 on h4");
+  EXPECT_EQ(verdict(stated), verdict(slow));
+  EXPECT_EQ(verdict(lossy), "lossy_nic: rank 1 on h1lossy_nic: rank 4 on h4");
+}
+
 TEST(Nics, SomeLossElsewhereDoesNotHideALossyHost) {
   std::vector<Snapshot> files = ModelledJob{.size = 6}.files();
   for (const int sender : {0, 1}) peer(files[sender]).recent.lost_without_queue = Bytes(1'000'000);
@@ -180,7 +192,7 @@ TEST(Textfile, AThousandPeersGiveFewSeriesAndTheSilentOneIsAmongThem) {
                                        .is_silent = rank == 777});
   }
   const std::string text = telemetry::to_textfile(file);
-  EXPECT_EQ(std::ranges::count(text, '{'), 41);
+  EXPECT_EQ(std::ranges::count(text, '{'), 42);
   EXPECT_NE(text.find("peer_rank=\"777\""), std::string::npos);
 }
 

@@ -1,0 +1,101 @@
+// Whether a job has failed, and through whom.
+#include <fmt/format.h>
+
+#include <set>
+
+#include "status/standstill.h"
+
+namespace taketurns::status {
+namespace {
+
+using Kind = Finding::Kind;
+
+double last_work_of(const Job& job) {
+  double last = -HUGE_VAL;
+  for (const Rank& rank : job.ranks) {
+    for (const Span& span : rank.sending) {
+      if (span.bytes > 0) last = std::max(last, span.end);
+    }
+    if (!rank.waiting.empty()) last = std::max(last, rank.waiting.back().start);
+  }
+  return last;
+}
+
+/// The ranks whose numbers `pick` gives for the groups of the others. A negative number names nobody.
+Ranks named_in_groups(const Job& job, const auto& pick) {
+  std::set<std::pair<uint64_t, int>> named;
+  for (const Rank& rank : job.ranks) {
+    for (const GroupActivity& group : rank.groups) named.emplace(group.id, pick(rank, group));
+  }
+  return ranks_where(job, [&](const Rank& rank, size_t) {
+    return std::ranges::any_of(rank.groups, [&](const GroupActivity& own) {
+      return named.contains({own.id, own.rank});
+    });
+  });
+}
+
+int first_death(const GroupActivity& group) { return group.dead.empty() ? -1 : group.dead.front(); }
+
+/// A launcher may stop the other ranks before any call of theirs has failed.
+std::optional<Finding> find_death_before_a_stop(const Job& job) {
+  const Ranks dead = named_in_groups(job, [](const Rank& rank, const GroupActivity& group) {
+    const bool has_gone_on = std::ranges::any_of(rank.groups, [&](const GroupActivity& other) {
+      return other.opened > group.opened && other.dead.empty() &&
+             to_seconds(group.since_success - other.since_success) > kMinWait;
+    });
+    return rank.is_stale() && !has_gone_on ? first_death(group) : -1;
+  });
+  if (job.is_running() || dead.empty()) return std::nullopt;
+  return Finding{Kind::dead, dead,
+                 fmt::format("{} died, and the other ranks were then stopped.", capitalized(name_ranks(job, dead)))};
+}
+
+Ranks dead_before(const Job& job, double failed) {
+  Ranks dead = named_in_groups(
+      job, [](const Rank& rank, const GroupActivity& group) { return rank.failure.empty() ? -1 : first_death(group); });
+  if (dead.empty()) dead = ranks_where(job, [](const Rank& rank, size_t) { return rank.is_stale(); });
+  std::erase_if(dead, [&](size_t index) {
+    return job.ranks[index].written > failed + kClockSlack || !job.ranks[index].failure.empty();
+  });
+  return dead;
+}
+
+/// The ranks that had not done their part of a call which failed on `failing`.
+Ranks missing_from_calls(const Job& job, const Rank& failing) {
+  return ranks_where(job, [&](const Rank& rank, size_t) {
+    return std::ranges::any_of(failing.groups, [&](const GroupActivity& failed) {
+      const GroupActivity* own = rank.group(failed.id);
+      return own != nullptr &&
+             (own->called < failed.failed_collective || (own->rank == failed.failed_peer && !rank.has_failed_call));
+    });
+  });
+}
+
+}  // namespace
+
+std::optional<Finding> find_failure(const Job& job) {
+  const Rank* first = nullptr;
+  for (const Rank& rank : job.ranks) {
+    // A group replaces a stream that has failed, unless its peer has died.
+    const bool saw_death = std::ranges::any_of(rank.groups, [](const GroupActivity& own) { return !own.dead.empty(); });
+    const bool has_failed = !rank.failure.empty() && (rank.groups.empty() || rank.has_failed_call || saw_death);
+    if (has_failed && (first == nullptr || rank.failed < first->failed)) first = &rank;
+  }
+  if (first == nullptr) return find_death_before_a_stop(job);
+  if (last_work_of(job) > first->failed + 2 * kHungAfter) return std::nullopt;  // It has gone on.
+  const std::string error =
+      fmt::format("The first error, {} ago, was: {}", time_text(-first->failed), printable(first->failure));
+  const auto blame = [&](Kind kind, const Ranks& ranks, std::string_view fault) {
+    return Finding{kind, ranks, fmt::format("{} {}. {}", capitalized(name_ranks(job, ranks)), fault, error)};
+  };
+  if (const Ranks dead = dead_before(job, first->failed); !dead.empty())
+    return blame(Kind::dead, dead, "died, or stopped answering");
+  if (std::ranges::none_of(job.ranks, &Rank::has_failed_call)) return std::nullopt;
+  const Ranks missing = missing_from_calls(job, *first);
+  Ranks ended = missing;
+  std::erase_if(ended, [&](size_t index) { return !job.ranks[index].snapshot->has_ended; });
+  if (!ended.empty()) return blame(Kind::dead, ended, "ended too early");
+  return Finding{Kind::failed, missing, "A call has failed. " + error};
+}
+
+}  // namespace taketurns::status
