@@ -101,6 +101,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [one-failure-detector](one-failure-detector.md) | Probe peers from one monitor for each endpoint, and address groups by seats. | Stands |
 | [shrinking](shrinking.md) | Agree on a group's next generation by Paxos over the detector's connections. | Stands |
 | [last-calls](last-calls.md) | End the waits that a change dooms by announcing each rank's last call. | Stands |
+| [waits-and-failures-that-stay](waits-and-failures-that-stay.md) | Keep the waits and failures of groups whose fixes would break a right program. | Stands |
 | [large-idle-groups](large-idle-groups.md) | Let idle streams sleep, and probe only the next rank often. | Stands |
 | [wide-group](wide-group.md) | Run 1,024 ranks on 128 machines. They join and survive lost machines, but large sums are far from the limit. | A record |
 | [ending-a-call](ending-a-call.md) | Leave last words in TCP, and wait for no acknowledgement. | Stands |

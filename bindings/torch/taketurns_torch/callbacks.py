@@ -121,10 +121,9 @@ def _relay_in_turn(sequence: Sequence, future: Any, origin: _Origin, relay: Any)
         relay.set_result(None)
 
     if origin.needs_only_collectives:
-        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works, future.done()),))
+        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works, future.done),))
     # It may never be done, so it must not hold up the sequence.
-    in_turn = functools.partial(sequence.add, pass_on, is_due=True)
-    _add_done_callback(future, lambda _: in_turn() if ddp_hooks.current_sequence() else pass_on())
+    _add_done_callback(future, lambda _: sequence.add(pass_on) if ddp_hooks.current_sequence() else pass_on())
     return origin
 
 

@@ -52,8 +52,11 @@ class RunningHook:
 class Turn:
     """One callback's place in a Sequence."""
 
-    def __init__(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...]) -> None:
+    def __init__(
+        self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...], is_due: Callable[[], bool]
+    ) -> None:
         self.action = action
+        self.is_due = is_due  # Whether its future is done.
         self._works = works
         self.may_communicate = threading.Event()
         self.has_stopped = threading.Event()  # At its end, or before a collective.
@@ -74,7 +77,8 @@ class Turn:
             self.action()
         finally:
             native.call_before_collectives(None)
-            del self.action  # It holds tensors, and may hold the model.
+            self.is_due = lambda: True
+            del self.action  # These hold tensors, and may hold the model.
             self.has_stopped.set()
             self.until_ended.release()
 
@@ -93,6 +97,8 @@ class Sequence:
     def __init__(self) -> None:
         self.turns: collections.deque[Turn] = collections.deque()  # Those that nobody has waited for.
         self.running_hook: RunningHook | None = None
+        self.results: dict[int, Any] = {}  # The futures that the hook has returned in this pass, by bucket.
+        self._passes = 0
         self._trainer = _Trainer()
         self._groups: frozenset[str] = frozenset()  # Those that the callbacks have used.
         self._places_of_waits: set[_Place] = set()
@@ -105,14 +111,19 @@ class Sequence:
         weakref.finalize(self, turns.put, None).atexit = False
         return turns
 
-    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = (), is_due: bool = False) -> Turn:
-        """One that `is_due` runs before this returns, as far as it can without any turn's communicating."""
-        is_next = not self.turns or self.turns[-1].has_ended
+    def add(
+        self,
+        action: Callable[[], None],
+        works: tuple[weakref.ref[Any], ...] = (),
+        is_due: Callable[[], bool] = lambda: True,
+    ) -> Turn:
+        """One that is due already runs before this returns, as far as it can without any turn's communicating."""
+        is_next = is_due() and (not self.turns or self.turns[-1].has_ended)
         self._trainer = _this_thread.trainer
         self._trainer.sequences.add(self)
-        self.turns.append(turn := Turn(action, works))
+        self.turns.append(turn := Turn(action, works, is_due))
         self._queue.put(functools.partial(turn.run, self._await_permission))
-        while is_due and is_next and not turn.has_stopped.wait(_SLICE):
+        while is_next and not turn.has_stopped.wait(_SLICE):
             pass
         return turn
 
@@ -124,19 +135,30 @@ class Sequence:
         with held_signals.hold():
             for turn in due:
                 turn.may_communicate.set()
-            try:
-                while not due[-1].until_ended.acquire(timeout=_SLICE):
-                    pass
-            except KeyboardInterrupt:
-                interrupts.abort_busy_groups()
-                raise
+            while not _ends_soon(due[-1]):
+                pass
 
     def end_pass(self) -> None:
+        if not self.results:  # Each bucket has asked for this call.
+            return
         try:
             self._trainer.ending = self
-            self.finish()
+            if self._passes == 0 or self._groups:
+                self.finish()
+            else:
+                self._finish_what_results_need()
         finally:
+            self._passes += 1
+            self.results.clear()
             self._trainer.ending = None
+
+    def _finish_what_results_need(self) -> None:
+        """These callbacks have only ever computed, so those of a collective that is left running may come later."""
+        for turn in self.turns:
+            turn.may_communicate.set()
+        while self.turns and (self.turns[0].is_due() or not all(result.done() for result in self.results.values())):
+            if _ends_soon(self.turns[0]):
+                self.turns.popleft()
 
     def _await_permission(self, turn: Turn, group: str) -> None:
         """A wrong guess here cannot mix data up, since the collectives have labels."""
@@ -176,6 +198,14 @@ class _ThreadState(threading.local):
 
 
 _this_thread = _ThreadState()
+
+
+def _ends_soon(turn: Turn) -> bool:
+    try:
+        return turn.until_ended.acquire(timeout=_SLICE)
+    except KeyboardInterrupt:
+        interrupts.abort_busy_groups()
+        raise
 
 
 def _serve(turns: queue.SimpleQueue[Callable[[], None] | None]) -> None:

@@ -368,3 +368,25 @@ def profile_powersgd():
 
 def test_the_profiler_shows_the_sums_of_powersgd():
     ranks.run(profile_powersgd, 2)
+
+
+def leave_a_sum_running():
+    rank, side, futures = start(), dist.new_group(), []
+
+    def hook(_, bucket):
+        futures.append(summed(1, side).then(lambda done: done.value()[0] / 2))
+        (local := torch.futures.Future()).set_result(bucket.buffer())
+        return local
+
+    model = model_with(hook)
+    for step in range(4):
+        if step > 1 and rank == 1:
+            signal.alarm(60)
+            hear(step)
+        backward(model)
+        tell(step)
+    assert all(future.wait() == 1 for future in futures)
+
+
+def test_backward_does_not_wait_for_a_sum_that_the_hook_has_left_running():
+    ranks.run(leave_a_sum_running, 2)

@@ -204,7 +204,9 @@ def serve_without_a_worker(end, other_thread):
     dist.barrier()
     if rank == 2:
         return os.kill(os.getpid(), signal.SIGKILL) if end == "death" else None
-    if rank == 1 and other_thread:
+    if other_thread == "loader":
+        next(_batches := iter(torch.utils.data.DataLoader(range(99), num_workers=1)))
+    elif rank == 1 and other_thread:
         timer = threading.Timer(LIMIT if other_thread == "idle daemon" else 12, dist.send, [tensor, 0])
         timer.daemon = "daemon" in other_thread
         timer.start()
@@ -214,8 +216,33 @@ def serve_without_a_worker(end, other_thread):
 
 @pytest.mark.parametrize(
     "case",
-    [("death", ""), ("leaving", ""), ("death", "idle daemon"), ("death", "sending"), ("leaving", "sending daemon")],
+    [
+        ("death", ""),
+        ("leaving", ""),
+        ("leaving", "loader"),
+        ("death", "idle daemon"),
+        ("death", "sending"),
+        ("leaving", "sending daemon"),
+    ],
     ids=" ".join,
 )
 def test_a_receive_from_any_source_fails_once_nobody_is_left_to_send(case):
     ranks.run(serve_without_a_worker, 3, *case, ends_badly=[2], TAKETURNS_SILENCE="1000s")
+
+
+def go_on_in_a_subgroup():
+    """Rank 1 takes long to get over rank 2's death, while rank 0 waits for it."""
+    rank, pair = start(), dist.new_group([0, 1])
+    dist.barrier()
+    if rank == 2:
+        os.kill(os.getpid(), signal.SIGKILL)
+    if rank == 1:
+        try:
+            dist.recv(torch.ones(1), 2)
+        except RuntimeError:
+            time.sleep(10)
+    dist.barrier(pair)
+
+
+def test_a_wait_in_a_subgroup_outlasts_a_death_outside_it():
+    ranks.run(go_on_in_a_subgroup, 3, ends_badly=[2])

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 #include <chrono>
-#include <string>
+#include <string_view>
 
 namespace taketurns::python {
 
@@ -14,7 +14,14 @@ inline constexpr std::chrono::milliseconds kThreadCheck(500);
 
 enum class OtherThreads : uint8_t { none, only_daemons, some };
 
-/// Those that are in Python code, apart from the packages' own. It needs the GIL, and runs no signal handler.
+/// That holds for the packages' own threads, for that of a multiprocessing queue, and for tqdm's.
+inline bool never_communicates(const pybind11::object& thread) {
+  const pybind11::object name = pybind11::getattr(thread, "_name", pybind11::str());
+  return name.attr("startswith")(pybind11::make_tuple("taketurns-", "QueueFeederThread")).cast<bool>() ||
+         std::string_view(Py_TYPE(thread.ptr())->tp_name) == "TMonitor";
+}
+
+/// Those that are in Python code, and may communicate. It needs the GIL, and runs no signal handler.
 inline OtherThreads other_threads() {
   namespace py = pybind11;
   const auto modules = py::reinterpret_borrow<py::dict>(PyImport_GetModuleDict());
@@ -23,8 +30,7 @@ inline OtherThreads other_threads() {
   OtherThreads found = OtherThreads::none;
   for (const py::handle id : modules["sys"].attr("_current_frames")()) {
     const py::object thread = known.attr("get")(id);
-    const bool is_ours = py::getattr(thread, "_name", py::str()).attr("startswith")("taketurns-").cast<bool>();
-    if (is_ours || id.cast<uint64_t>() == PyThread_get_thread_ident()) continue;
+    if (never_communicates(thread) || id.cast<uint64_t>() == PyThread_get_thread_ident()) continue;
     const bool is_daemon = py::getattr(thread, "_daemonic", py::none()).is(py::bool_(true));
     found = std::max(found, is_daemon ? OtherThreads::only_daemons : OtherThreads::some);
   }
