@@ -6,7 +6,7 @@ The tests of the fix to blame, and the independent check for the cut between two
 
 ## How it showed
 
-A host's large packets were dropped on their way out, while its probes passed. `shrink` first dropped the healthy rank that it accused. It also dropped a rank whose data passed again.
+A host's large packets were dropped on their way out, while its probes passed. `shrink` first dropped the healthy rank that it accused (`membership/host-whose-data-does-not-leave-costs-a-healthy-rank`). It also dropped a rank whose data passed again.
 If two hosts were cut from each other and gave up at once, it dropped ranks of both.
 
 ## Cause

@@ -16,6 +16,10 @@ Names were compared only if a callback had overtaken an earlier one of its own t
 
 They are also compared if it has overtaken an earlier one of its group.
 
+## Still open
+
+Callbacks that share neither a thread nor a group (`CallbackNames.OpenBug*`). One order for the whole process would fail right programs whose threads work in groups of their own, so it was not built.
+
 ## Test
 
 `CallbackNames.TellApartTwoThatDifferentThreadsHaveAttached`.

@@ -16,6 +16,8 @@ Each step of a join read the statistics of all flows for their round trips, and 
 
 Both now ask the flow for that one figure, which it keeps anyway.
 
+On three busy cores, 2,500 groups now take 6.5 s and 4,000 take 13 s, where release 0.3 takes 21 s for those. Neither finishes 6,000 within 25 s, and no one function dominates that profile.
+
 ## Test
 
 `groups/surveys-swamp-many-joining-groups`.

@@ -254,9 +254,9 @@ class Group::Implementation {
 
 Group::Group(const GroupEndpoint& endpoint, GroupOptions options) {
   options = checked(std::move(options), endpoint.address());
-  if (uint16_t& port = options.members.front().port; port == 0) {  // A group of one may grow.
-    port = endpoint.address().port;
-    for (std::string& name : options.member_names) name = collective::with_port(name, port);
+  if (options.members.front().port == 0) {  // A group of one may grow.
+    options.members = {endpoint.address()};
+    options.member_names.clear();
   }
   implementation_ = std::make_unique<Implementation>(endpoint, options);
   implementation_->open(options);

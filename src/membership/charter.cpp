@@ -15,7 +15,8 @@ namespace {
 Profile beside(const Profile& sponsor, Profile newcomer) {
   const Address loopback = newcomer.route();
   newcomer.listed = sponsor.listed.with_port(loopback.port);
-  if (!sponsor.name.empty()) newcomer.name = with_port(sponsor.name, loopback.port);
+  if (!sponsor.name.empty())
+    newcomer.name = sponsor.name.substr(0, sponsor.name.rfind(':') + 1) + std::to_string(loopback.port);
   newcomer.routes = sponsor.routes;
   newcomer.introduced = sponsor.introduced;
   for (std::vector<Address>* list : {&newcomer.routes, &newcomer.introduced}) {

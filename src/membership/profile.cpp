@@ -16,10 +16,6 @@ Address in_zone_of(const Address& own, Address address) {
   return address;
 }
 
-std::string with_port(const std::string& name, uint16_t port) {
-  return name.substr(0, name.rfind(':') + 1) + std::to_string(port);
-}
-
 void Profile::localize(const Address& own, const Address& teller) {
   if (routes.empty() && name.empty()) routes = {listed};
   for (std::vector<Address>* list : {&routes, &introduced}) {

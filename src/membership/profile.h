@@ -12,8 +12,6 @@ NicList own_nics(const Core& core);
 
 /// A link-local address means something only with this host's own interface on that link.
 Address in_zone_of(const Address& own, Address address);
-/// Replaces that of "HOST:PORT".
-std::string with_port(const std::string& name, uint16_t port);
 
 /// All that is needed to reach a process. It is passed on whole, from one generation to the next and to newcomers.
 struct Profile {

@@ -4,7 +4,9 @@
 #include <future>
 #include <thread>
 
+#include "base/despite_exceptions.h"
 #include "collective/local_job.h"
+#include "support/known_fault.h"
 #include "support/throws_error.h"
 
 namespace taketurns {
@@ -71,6 +73,18 @@ TEST_F(CallbackNames, TellApartTwoThatDifferentThreadsHaveAttached) {
   for (const int tag : {0, 1})
     in_own_threads([&](int rank) { group(rank).receive({}, 1 - rank, tag).on_done(sums[rank][tag].in(group(rank))); });
   expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
+}
+
+TEST_F(CallbackNames, OpenBugTwoThatShareNeitherThreadNorGroupLookAlike) {
+  const auto source = [&](int rank, int index) -> Group& { return index == 0 ? group(rank) : *others[rank]; };
+  for (const int index : {0, 1})
+    in_own_threads(
+        [&](int rank) { source(rank, index).receive({}, 1 - rank).on_done(sums[rank][index].in(group(rank))); });
+  for (const int rank : {0, 1}) {
+    source(1 - rank, rank).send({}, rank);
+    sums[rank][rank].await_start();
+  }
+  expect_known_fault(despite_exceptions([&] { sums[0][0].result(); }), "two different callbacks' sums were paired");
 }
 
 TEST_F(CallbackNames, TellApartTwoThatACallbackHasAttached) {
