@@ -122,8 +122,8 @@ struct PeerDetails {
   bool knows_receiver = false;
   /// The stream has failed with Error(fenced) because a successor cannot be ruled out, though none is known.
   bool may_have_no_successor = false;
-  /// This end has admitted a peer since it opened. One that is only heard may never say what it holds.
-  bool has_attached = false;
+  /// At a sender: no receiver has shown since the opening that it still holds what acknowledged() covers.
+  bool is_unconfirmed = false;
 };
 
 struct StreamOptions {

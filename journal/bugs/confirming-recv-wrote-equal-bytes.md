@@ -24,3 +24,7 @@ All three scripts. Those about disk errors pass unchanged.
 ## Cost
 
 Such an output is read from the disk up to three times, in place of being written once.
+
+## Tried and failed
+
+The first fix dropped the whole file's cache at each piece, and so the only right copy of later pieces (`transfer/disk-error-and-a-lost-state-cannot-resume`).

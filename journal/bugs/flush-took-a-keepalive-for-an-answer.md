@@ -15,7 +15,8 @@ The flush asked only whether a receiver had been heard. It also succeeded at a r
 
 ## Fix
 
-It needs a receiver that has attached, and whose Answer does not contradict the saved cursor.
+It needs a receiver that has shown the same digest, at that place or a later one. Without that the flush fails at the timeout.
+The first fix asked only that the Answer did not contradict the cursor, and its tester passed that with a receiver that had no commit there.
 
 ## Test
 

@@ -19,3 +19,8 @@ A source may lose its name if it has another, and no other file takes the old on
 ## Test
 
 `transfer/renamed-source-fails-its-send`.
+
+## Tried and failed
+
+The first fix gave a wrong answer, which its tester found. The last check wrote the source's pages back by its old name, so it missed a mapped writer
+(`transfer/renamed-source-changed-in-step-is-torn`). It now uses the open descriptor.

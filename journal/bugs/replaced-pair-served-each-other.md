@@ -33,3 +33,7 @@ After a cut of 3 s a durable stream waits for one lookup, or for a quarter of it
 ## Tried and failed
 
 The first fix counted only freezes, and failed a stream whose name had been withdrawn.
+
+The first visits made full Offers. The tester of that change showed that a waiting standby then failed a healthy stream, and that a new stream kept the flow there for good
+(`durable/waiting-standby-fails-a-healthy-stream`, `durable/stream-opened-during-a-visit-strands-the-others`). A visit now only asks.
+They also waited at each address of the receiver itself, and that counted as its silence (`durable/visits-to-a-hosts-own-addresses-outlast-the-timeout`).

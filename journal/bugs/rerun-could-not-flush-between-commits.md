@@ -36,3 +36,6 @@ would acknowledge bytes that a restored receiver lacks.
 
 Keeping those ends only in memory failed once the receiver had restarted too (`durable/flush-in-an-unacknowledged-batch-fails`,
 `durable/acknowledged-step-cannot-be-flushed-again`). The receiver's identity and epochs are no link to the sender's history, since a branch that was dropped at a rollback has the same ones.
+
+The file of ends was at first read with the endpoint locked, after the other file. Its tester showed that a slow disk then froze every stream
+(`durable/opening-a-receiver-freezes-the-endpoint-on-a-slow-disk`). Both files are now read ahead, side by side.

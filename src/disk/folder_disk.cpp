@@ -203,6 +203,12 @@ void FolderDisk::read_ahead(const std::string& file, Duration timeout, const Mea
   }
 }
 
+void FolderDisk::begin_read(const std::string& file) {
+  const std::lock_guard lock(queue_->mutex);
+  reads_.erase(file);
+  start_read(file);
+}
+
 void FolderDisk::write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) {
   const auto job = std::make_shared<Job>(Job{file, offset, std::move(bytes), std::move(report)});
   const std::lock_guard lock(queue_->mutex);

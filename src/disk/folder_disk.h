@@ -36,6 +36,8 @@ class FolderDisk final : public Disk {
   /// Performs the next read() of the file ahead of time, so that it will not block. Any thread may
   /// call this, even after close(). `meanwhile` may be null.
   void read_ahead(const std::string& file, Duration timeout, const Meanwhile& meanwhile = nullptr);
+  /// Starts a read afresh, so that it runs beside another before read_ahead() waits for it.
+  void begin_read(const std::string& file);
   /// Finishes the queued writes and unlocks the folder. Writes that hang are abandoned, as in a crash, and the folder
   /// then stays locked until they return.
   void close();

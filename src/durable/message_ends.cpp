@@ -5,7 +5,7 @@ namespace taketurns {
 MessageEnds::MessageEnds(Disk& disk, std::string_view stream, const CommitHistory& commits, const Cursor& start,
                          Duration read_timeout)
     : file_(
-          &disk, CursorFile::name_for(stream, "ends"), [](const std::optional<Error>&) {}, read_timeout) {
+          &disk, CursorFile::name_for(stream, kSuffix), [](const std::optional<Error>&) {}, read_timeout) {
   const auto is_own = [&](const Cursor& end) {
     return end == start || (end.messages < start.messages && commits.has(end));
   };

@@ -9,6 +9,8 @@ namespace taketurns {
 /// for that file, since its loss can only fail such a flush.
 class MessageEnds {
  public:
+  static constexpr std::string_view kSuffix = "ends";
+
   /// Reads the file, and keeps only what leads to `start` or to one of the `commits` before it. Throws Error(storage).
   MessageEnds(Disk& disk, std::string_view stream, const CommitHistory& commits, const Cursor& start,
               Duration read_timeout);

@@ -18,7 +18,10 @@ std::shared_ptr<Delivery> take_on_change(StreamOptions& options) {
 void read_state_ahead(FolderDisk* disk, std::string_view stream, std::string_view role, const StreamOptions& options,
                       const FolderDisk::Meanwhile& meanwhile) {
   if (disk == nullptr || !options.durable || stream.size() > kMaxStreamNameLength) return;
+  const std::string ends = CursorFile::name_for(stream, MessageEnds::kSuffix);
+  if (role == "receiver") disk->begin_read(ends);
   disk->read_ahead(CursorFile::name_for(stream, role), timeout_of(options), meanwhile);
+  if (role == "receiver") disk->read_ahead(ends, timeout_of(options), meanwhile);
 }
 
 template <typename Work>

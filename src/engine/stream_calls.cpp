@@ -25,7 +25,7 @@ void require_working(const Stream& stream) {
 bool is_acknowledged(const Stream& stream, const Cursor& place) {
   if (place.ended) return stream.state() == StreamState::finished;
   // The receiver may have lost what it acknowledged to an earlier run.
-  if (place.messages > 0 && (stream.state() == StreamState::opening || !stream.peer_details().has_attached))
+  if (place.messages > 0 && (stream.state() == StreamState::opening || stream.peer_details().is_unconfirmed))
     return false;
   const Cursor acknowledged = stream.acknowledged();
   return acknowledged.messages >= place.messages && acknowledged.bytes >= place.bytes;

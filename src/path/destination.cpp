@@ -22,6 +22,8 @@ constexpr std::pair<Duration, Duration> kAttemptTime{250ms, 1s};
 constexpr Duration kKeepAddressFor = 1s;
 // A responder that the name has already led to is doubted only for this long.
 constexpr Duration kPatienceWithKnownResponder = 1s;
+// A visit to the other addresses takes at most this long for each.
+constexpr Duration kMaxVisit = 2s;
 // A host may have several addresses, so the one in use gets this long to answer before an invitation is followed.
 constexpr Duration kInvitationDelay = 150ms;
 
@@ -64,8 +66,11 @@ void Destination::on_answered(const Address& address) {
   if (!is_silent_ && answered_ == address && (!given_ || address_ == address)) return;
   is_silent_ = false;
   if (const std::optional<Address> left = std::exchange(answered_, address); left != address) {
-    if (clock_.now() < seeks_standby_until_) visited_from_ = left;
-    if (visited_from_ == address) visited_from_.reset();
+    if (clock_.now() < seeks_standby_until_) {
+      visited_from_ = left;
+      visit_ends_ = clock_.now() + kMaxVisit * std::ssize(candidates_);
+    }
+    if (visited_from_ == address) visit_ends_ = Time::min();
     tries_others_until_ = seeks_standby_until_ = Time::min();
     owes_visits_ = false;
   }
@@ -99,13 +104,22 @@ bool Destination::vouches(Time opened, Duration patience) {
 
 // The first that answers gets the Offers. If it takes none, try_others() leads on through the rest, and back.
 bool Destination::seeks_standby() {
-  if (!is_silent_ && std::exchange(owes_visits_, false) && candidates_.size() > 1) {
+  if (!is_silent_ && std::exchange(owes_visits_, false) && has_other_addresses()) {
+    unvisited_ = candidates_;
+    std::erase(unvisited_, answered_);
     attempt_time_ = kAttemptTime.first;
     next_move_ = clock_.now();
     seeks_standby_until_ = next_move_ + 2 * attempt_time_ * (std::ssize(candidates_) - 1);
     search_.set_now();
   }
-  return (owes_visits_ && candidates_.size() > 1) || clock_.now() < seeks_standby_until_;
+  return (owes_visits_ && has_other_addresses()) || clock_.now() < seeks_standby_until_;
+}
+
+void Destination::on_same_responder(const Address& address) {
+  if (clock_.now() >= seeks_standby_until_ || std::erase(unvisited_, address) == 0) return;
+  if (unvisited_.empty()) seeks_standby_until_ = Time::min();
+  if (address_ == address) next_move_ = clock_.now();
+  search_.set_now();
 }
 
 void Destination::try_others(Duration time) {

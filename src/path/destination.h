@@ -31,8 +31,11 @@ class Destination {
   void doubt() { doubted_at_ = clock_.now(); }
   /// After that lookup, the name's other addresses are visited first, since a standby may have taken over.
   void visit_others() { owes_visits_ = true; }
+  /// The session's own responder has answered at this address, so no standby is there.
+  void on_same_responder(const Address& address);
+  bool has_other_addresses() const { return candidates_.size() > 1; }
   /// Whether the session has left a responder that still answers, for such a visit.
-  bool is_visiting() const { return visited_from_.has_value(); }
+  bool is_visiting() const { return clock_.now() < visit_ends_; }
 
   /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
   /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
@@ -81,7 +84,9 @@ class Destination {
   Time tries_others_until_ = Time::min();
   bool owes_visits_ = false;
   Time seeks_standby_until_ = Time::min();
+  std::vector<Address> unvisited_;
   std::optional<Address> visited_from_;
+  Time visit_ends_ = Time::min();  // Sooner if the session is back there. That responder may die meanwhile.
 
   std::vector<Address> candidates_;
   std::future<std::vector<Address>> lookup_;

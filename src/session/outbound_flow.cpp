@@ -260,7 +260,10 @@ bool OutboundFlow::on_handshake(const Rail& from, PortIndex port, const Handshak
   if (theirs.version != kWireVersion) {
     on_other_version(theirs.version);
   } else if (theirs.kind == kind::kChallenge) {
-    if (reply.responder == responder_ && destination_.is_trying_others()) return true;
+    if (reply.responder == responder_ && destination_.is_trying_others()) {
+      destination_.on_same_responder(from);
+      return true;
+    }
     const bool awaits_memory = local_.on_challenged(*destination_.address(), reply.responder);
     if (awaits_memory || std::exchange(ours.token, theirs.token) != theirs.token) {
       if (!awaits_memory) send_hello(port);

@@ -53,6 +53,11 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   const Detached not_now = detached(
       offer.binding, fence_.is_foreign(offer.credentials) ? Detached::Cause::foreign : Detached::Cause::not_now);
 
+  if (offer.is_inquiry) {
+    const bool has_successor = durable_ && !is_stranger(offer) && fence_.is_superseded(offer.credentials);
+    if (!has_successor) return reject(Detached{offer.binding});
+    return reject(reset_for(offer.binding, Fence::Verdict::peer_is_superseded).value());
+  }
   if (offer.durable != durable_) {
     constexpr std::string_view kCause = "one end is durable and the other is not";
     refusal_.emplace(ErrorCode::incompatible,

@@ -66,6 +66,7 @@ void Outbox::unregister(const FrameWriter& last_words) noexcept {
 PeerDetails Outbox::peer_details() const {
   PeerDetails peer = details();
   peer.knows_receiver = knows_receiver();
+  peer.is_unconfirmed = is_unconfirmed();
   return peer;
 }
 

@@ -172,6 +172,7 @@ class Outbox final : public SendStream, public StreamEnd {
   FrameWriter last_words();
 
   // outbox_waits.cpp finds waits of the applications for each other.
+  bool is_unconfirmed() const { return !receiver_has_saved_bytes_ && !last_verified_commit_; }
   void watch_for_impasse(const Status& status, uint64_t handed_over);
 
   StreamFlow& flow_;

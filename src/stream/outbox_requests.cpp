@@ -88,8 +88,7 @@ void Outbox::send_request() {
   linger();
   if (is_over() && !telling_until_) return;
   const Time now = context_.clock.now();
-  // An ephemeral stream would take a standby's refusal for a restart of its receiver.
-  const bool is_away = !durable_ && responder_ != 0 && flow_.destination().is_visiting();
+  const bool is_away = flow_.destination().is_visiting() && !has_doubted_name_;
   const bool may_ask = has_answer() || (flow_.may_offer(fence_.age(), timeout_ / 4) && !is_away);
   FrameWriter frames;
   if (may_ask && !has_answer()) {
@@ -182,7 +181,8 @@ Offer Outbox::offer() const {
           .round = offer_round(),
           .unserved = durable_ && !is_over() ? liveness_.unserved() : Duration{},
           .seekable = seekable_,
-          .is_for_standby = ledger_.wanted().cursor == Cursor{} && peer() != attached_at_};
+          .is_for_standby = ledger_.wanted().cursor == Cursor{} && peer() != attached_at_,
+          .is_inquiry = flow_.destination().is_visiting()};
 }
 
 Progress Outbox::progress() {

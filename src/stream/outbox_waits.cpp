@@ -25,7 +25,8 @@ Waiting::For Outbox::obstacle() const {
   if (seek_request_) return Waiting::For::application;
   // Beyond the receiver's commit, it is the receiving application that has yet to act.
   const uint64_t queued = queue_.end().messages;
-  if (is_replaying() && queued > acknowledged_.messages && queued <= answer_.committed.messages) {
+  const bool lacks_proof = queued > acknowledged_.messages || (waits_.is_flushing() && is_unconfirmed());
+  if (is_replaying() && lacks_proof && queued <= answer_.committed.messages) {
     return Waiting::For::application;
   }
   if (!is_verified()) return Waiting::For::nothing;

@@ -60,8 +60,7 @@ class StreamEnd : private SessionWatch::Member {
     return {.peer_heard = peer_heard_,
             .is_telling_peer = telling_until_.has_value(),
             .crc_bytes = ledger_.crc_bytes,
-            .may_have_no_successor = is_fenced() && may_have_no_successor_,
-            .has_attached = fence_.credentials().peer_incarnation != 0};
+            .may_have_no_successor = is_fenced() && may_have_no_successor_};
   }
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }

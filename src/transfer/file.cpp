@@ -137,13 +137,16 @@ bool File::read_at_rest(const std::function<void()>& read_all) const {
 }
 
 // Errors are ignored, since a file system that cannot sync is read-only. A failed write is reported once to each
-// descriptor, so this uses one of its own, and sync() still sees the failure.
+// descriptor, so a writer uses another here, and its sync() still sees the failure.
 void File::write_back() const {
   constexpr uint64_t kStep = 16 << 20;  // One call for the whole of a large file would look like a hung disk.
   const Descriptor own = [&] {
     const DiskCall call("open", name_);
-    return Descriptor(::open(name_.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    const bool is_reader = (::fcntl(descriptor(), F_GETFL) & O_ACCMODE) == O_RDONLY;
+    return Descriptor(is_reader ? ::fcntl(descriptor(), F_DUPFD_CLOEXEC, 0)
+                                : ::open(name_.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   }();
+  if (!own && is_still_at_its_path()) fail("open");
   const uint64_t size = stamp().size;
   for (uint64_t offset = 0; offset < size; offset += kStep) {
     const DiskCall call("sync", name_);
@@ -179,7 +182,7 @@ void File::read_past_cache(const FileRange& range, const std::function<void(Byte
     // Some file systems refuse direct reads, and others serve them from the cache.
     const DiskCall call("examine", name_);
     ::fcntl(own.descriptor(), F_SETFL, O_DIRECT);
-    ::posix_fadvise(own.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+    ::posix_fadvise(own.descriptor(), range.offset, range.size, POSIX_FADV_DONTNEED);
   }
   struct alignas(kAlignment) Buffer {
     std::byte bytes[kStep];

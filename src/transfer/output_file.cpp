@@ -70,6 +70,7 @@ void OutputFile::store(const Message& message, DigestKind kind) {
   if (message.end.ended) return finish(message.end, [&] { return digest_range(file_, kind, 0, 0, end); });
   const ByteSpan bytes = message.payload.bytes;
   const uint64_t begin = end - bytes.size();
+  const File::Stamp compared = file_.stamp();
   if (const uint64_t offset = begin + harmless_length(begin, bytes); offset < end) {
     if (offset < size()) discard_from(offset, fmt::format("byte {} differs from the sender's", offset));
     claim_for({offset, end});
@@ -79,7 +80,7 @@ void OutputFile::store(const Message& message, DigestKind kind) {
   if (claim_.start()) {  // Any change takes a claim.
     file_.write(begin, bytes);
   } else if (!is_on_disk(begin, bytes)) {
-    if (harmless_length(begin, bytes) < bytes.size()) refuse("another program has written it");
+    if (file_.stamp() != compared) refuse("another program has written it");
     file_.rewrite(begin, bytes);
   }
   size_ = std::max(size(), end);

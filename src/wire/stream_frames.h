@@ -85,11 +85,12 @@ struct Offer {
   Duration unserved{};                  // For this long, apart from freezes, no receiver has served the sender.
   bool seekable = false;
   bool is_for_standby = false;  // Nothing is acknowledged, and the name has led to another address than the holder's.
+  bool is_inquiry = false;      // The sender has a receiver, and asks only whether this one serves a successor.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.name, self.durable, self.credentials, self.made_after, self.receiver_name,
           self.knows_receiver, self.acknowledged_bytes, self.name_is_unconfirmed, self.same_address, self.round,
-          self.unserved, self.seekable, self.is_for_standby);
+          self.unserved, self.seekable, self.is_for_standby, self.is_inquiry);
   }
 };
 

@@ -169,6 +169,22 @@ TEST_P(AbsentPair, GoesOnBesideAnIdleStandby) {
   EXPECT_LT(time_to_deliver(log, log_sink), 100ms);
 }
 
+TEST_F(PeerIdentity, AVisitGivesNoStreamToAStandbyThatWaits) {
+  const Sink& sink = b.open_sink(kDurable);
+  const Sink& later = b.open_sink({}, "later");
+  SendStream& sender = open_by_name(kDurable);
+  EXPECT_NE(time_to_deliver(sender, sink), kForever);
+  addresses_.push_back(c_.host.address());
+  c_.open_sink(kDurable);
+  c_.open_sink({}, "later");
+  a.host.pause();
+  bed.run_for(4s);
+  a.host.resume();
+  bed.run_for(300ms);
+  EXPECT_NE(time_to_deliver(open_by_name({}, "later"), later), kForever);
+  EXPECT_NE(time_to_deliver(sender, sink), kForever);
+}
+
 TEST_P(AbsentPair, GoesOnBesideADeadStandby) {
   c_.host.kill();
   EXPECT_TRUE(delivers_after_an_absence({c_.host.address(), b.host.address()}));

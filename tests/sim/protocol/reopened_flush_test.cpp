@@ -22,9 +22,11 @@ class ReopenedFlush : public testing::Test, protected TwoMachines {
   }
   bool ever_succeeds() {
     const SenderOptions options{{.durable = true, .timeout = 5s}};
-    const SendCalls calls(a.open_sender(b, options), Bytes(1 << 20), Bytes(1 << 20));
+    SendCalls calls(a.open_sender(b, options), Bytes(1 << 20), Bytes(1 << 20));
+    calls.begin_flush();
     try {
-      return bed.run_until([&] { return calls.acknowledgement_of(calls.queued()) == true; }, 20s) != kForever;
+      EXPECT_NE(bed.run_until([&] { return calls.acknowledgement_of(calls.queued()) == true; }, 20s), kForever);
+      return true;
     } catch (const Error&) {
       return false;
     }
@@ -55,6 +57,18 @@ TEST_F(ReopenedFlush, FailsAtAReceiverThatHasGoneFurtherWithOtherBytes) {
   changed.back().front() ^= std::byte{1};
   for (const std::vector<std::byte>& message : changed) other.send({message});
   send_all(other);
+  bed.run_for(1s);
+  restart_on(a, first_run);
+  EXPECT_FALSE(ever_succeeds());
+}
+
+TEST_F(ReopenedFlush, FailsAtAReceiverThatHasNoPlaceToCompare) {
+  const sim::SimulatedDisk::Files first_run = a.host.disk().files();
+  restart_on(a, {});
+  restart_on(b, {});
+  b.open_sink(kDurable);
+  SendStream& other = a.open_sender(b, kDurable);
+  for (int count = 0; count < 6; ++count) other.send({messages[2]});
   bed.run_for(1s);
   restart_on(a, first_run);
   EXPECT_FALSE(ever_succeeds());
