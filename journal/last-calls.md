@@ -34,3 +34,4 @@ Its `abort` does nothing, and the program's own reference keeps a destroyed grou
 Gloo does not say whether calls are running. Tracking its works would keep their tensors alive, so it is disconnected only after a fault.
 
 Nothing ends its wait in `new_group` either, which also holds the store's lock. So the ranks first meet through the backend's own rendezvous.
+A loss ends that only after 30 s, since a rank that was paused can still make a Gloo group (`torch/no-gloo-group-after-a-pause`).

@@ -15,7 +15,7 @@ Every callback of a hook went to the hooks' thread, and so raced with the next b
 ## Fix
 
 If the hook has completed the future or waited for it, the callback runs at once. That holds on every rank, so its collectives keep their order.
-If the future merely happens to be done, `then` waits until the callback has ended or has come to a collective.
+A barrier, `wait_all` and a poll that finds it done count as waits.
 
 ## Cost
 
@@ -28,3 +28,6 @@ A hook that waits for a work on only some ranks, before it attaches a callback t
 ## Tried and failed
 
 Dropped on paper: running every done future's callback at once. Its collectives would then come first on the late ranks only.
+
+The first fix had `then` wait for the hooks' thread if the future merely happened to be done. That hung a hook which held a lock, and missed three ways to wait
+(`torch/hook-that-attaches-under-a-lock-hangs`, `torch/callback-of-a-done-sum-reads-a-later-bucket`).

@@ -15,11 +15,11 @@ A callback may communicate only once the backend sees the hook wait for it. It s
 
 ## Fix
 
-The callback watches the hook's thread. If that stands still outside PyTorch for 3 s, the callback goes on, and remembers the place. `is_completed()` is a wait only if one call of the hook asks 16 times.
+The callback watches the hook's thread. If that stands still outside PyTorch for 30 s, or 3 s if the callback has a group of its own, the callback goes on, and remembers the place. `is_completed()` is a wait only if one call of the hook asks 16 times.
 
 ## Cost
 
-The first such wait takes 3 s. A hook that sleeps for as long on only some ranks can fail with "the ranks differ".
+The first such wait takes that long. A hook that sleeps for as long on only some ranks can fail with "the ranks differ".
 
 ## Test
 
@@ -28,3 +28,5 @@ The first such wait takes 3 s. A hook that sleeps for as long on only some ranks
 ## Tried and failed
 
 Dropped on paper: letting a callback use a group of its own at once. In the first step, nothing shows that the backward pass will not use that group too.
+
+With 3 s for all groups, one slow write failed a job. And two callbacks got out at one wait, on some ranks (`torch/slow-hook-makes-the-ranks-differ`).

@@ -14,7 +14,7 @@ The store held only what ranks had contributed.
 
 ## Fix
 
-The rank writes its reason under the meeting's name. The default group is exempt, since a rank may try that again.
+The rank writes its reason under the names of the meeting and of the launch. The default group is exempt, since a rank may try that again.
 
 ## Cost
 
@@ -26,4 +26,4 @@ One more question to the store for each look, after the first second.
 
 ## Tried and failed
 
-Nothing.
+Without the launch's name, a restarted job read the last one's note (`torch/restart-meets-the-last-attempts-giving-up`).

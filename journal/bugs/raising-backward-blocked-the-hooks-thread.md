@@ -14,7 +14,7 @@ Only the end of a successful pass let it go on.
 
 ## Fix
 
-A pass that raises lets all its callbacks go on, and does not wait for them.
+A pass that raises makes its callbacks' collectives raise.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Tried and failed
 
-Nothing.
+Letting them communicate made them race with the program's next sum (`torch/raising-backward-makes-the-ranks-differ`).

@@ -22,6 +22,7 @@ from .turns import Sequence, Turn, finish, is_in_a_turn
 
 _MAX_NAME = 20  # So that a collective's label has room for the rest.
 _add_done_callback = torch._C.Future.add_done_callback
+_done = torch._C.Future.done
 
 
 @dataclasses.dataclass(frozen=True)
@@ -63,7 +64,7 @@ def _seen_done(origin: _Origin) -> _Origin:
     return dataclasses.replace(origin, seen_done_by=threading.get_ident())
 
 
-def _noting_completion(original: Callable[[Any, Any], None]) -> Callable[[Any, Any], None]:
+def _noting_completion(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def set_result(self: Any, result: Any) -> None:
         original(self, result)
@@ -121,7 +122,7 @@ def _relay_in_turn(sequence: Sequence, future: Any, origin: _Origin, relay: Any)
         relay.set_result(None)
 
     if origin.needs_only_collectives:
-        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works, future.done),))
+        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works, lambda: _done(future)),))
     # It may never be done, so it must not hold up the sequence.
     _add_done_callback(future, lambda _: sequence.add(pass_on) if ddp_hooks.current_sequence() else pass_on())
     return origin
@@ -145,7 +146,7 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
                 raise
 
         sequence = ddp_hooks.current_sequence()
-        if origin and sequence and origin.is_known_to_be_done():
+        if origin and sequence and (origin.is_known_to_be_done() or (ddp_hooks.is_after_a_barrier() and _done(future))):
             derived, origin = original(future, run), _seen_done(origin)
         elif origin and sequence:
             derived = original(relay := torch.futures.Future(), run)
@@ -174,9 +175,20 @@ def _awaiting_sources(original: Callable[..., Any]) -> Callable[..., Any]:
         value = extension.load().wait_for_future(original, future, origin.sources)
         if ddp_hooks.current_sequence():
             _set_origin(future, _seen_done(origin))
+            ddp_hooks.note_awaited(origin.works)
         return value
 
     return wait
+
+
+def _noting_a_glance(original: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(original)
+    def done(future: Any) -> bool:
+        if (is_done := original(future)) and ddp_hooks.current_sequence() and (origin := _origin_of(future)):
+            _set_origin(future, _seen_done(origin))
+        return bool(is_done)
+
+    return done
 
 
 @functools.cache
@@ -187,6 +199,7 @@ def install() -> None:
         (torch._C.Future, "then", _announcing_callback),
         (torch._C.Future, "add_done_callback", _announcing_callback),
         (torch._C.Future, "wait", _awaiting_sources),
+        (torch._C.Future, "done", _noting_a_glance),
         (torch.futures.Future, "set_result", _noting_completion),
         (torch.distributed, "_register_comm_hook", ddp_hooks.watching_the_hook),
     ]:

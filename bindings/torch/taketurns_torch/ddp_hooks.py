@@ -30,6 +30,7 @@ class _ThreadState(threading.local):
     def __init__(self) -> None:
         self.awaited_works: collections.deque[weakref.ref[Any]] = collections.deque(maxlen=64)
         self.polls: collections.Counter[int] = collections.Counter()  # In the running hook, by the work's id.
+        self.is_after_a_barrier = False  # In the running hook.
         self.nested_passes = 0
 
 
@@ -47,6 +48,14 @@ def current_sequence() -> Sequence | None:
 def has_awaited(work: weakref.ref[Any]) -> bool:
     """Whether this thread has lately seen its wait() return."""
     return any(each is work for each in _this_thread.awaited_works)
+
+
+def note_awaited(works: tuple[weakref.ref[Any], ...]) -> None:
+    _this_thread.awaited_works.extend(works)
+
+
+def is_after_a_barrier() -> bool:
+    return _this_thread.is_after_a_barrier
 
 
 def _is_compressing_by_powersgd(state: Any) -> bool:
@@ -90,6 +99,7 @@ def _run_hook(sequence: Sequence, comm_hook: _Hook, state: Any, bucket: Any) -> 
         return _put_off(sequence, lambda: comm_hook(state, bucket), state.process_group)
     token = _of_running_hook.set(sequence)
     _this_thread.polls.clear()
+    _this_thread.is_after_a_barrier = False
     try:
         sequence.running_hook = turns.RunningHook()
         return comm_hook(state, bucket)
@@ -152,6 +162,7 @@ def _minding_its_callbacks(original: Callable[[Any], bool]) -> Callable[[Any], b
                 return False
             _this_thread.polls.clear()
         turns.finish(lambda turn: turn.follows(self))
+        note_awaited((weakref.ref(self),))
         return True
 
     return is_completed
@@ -162,6 +173,7 @@ def _following_the_callbacks(original: Callable[..., Any]) -> Callable[..., Any]
     def barrier(self: Any, *arguments: Any, **options: Any) -> Any:
         if sequence := current_sequence():
             sequence.finish()
+            _this_thread.is_after_a_barrier = True
         return original(self, *arguments, **options)
 
     return barrier
@@ -177,7 +189,7 @@ def _holding_handlers(original: Callable[..., Any]) -> Callable[..., Any]:
                 _this_thread.nested_passes += 1
                 return original(*arguments, **options)
             except BaseException:
-                turns.release_all()
+                turns.cancel_all()
                 raise
             finally:
                 _this_thread.nested_passes -= 1

@@ -6,6 +6,7 @@ import contextlib
 import functools
 import os
 import sys
+import time
 import weakref
 from collections.abc import Callable
 from datetime import timedelta
@@ -17,6 +18,7 @@ from torch.distributed import distributed_c10d as c10d
 from .lookup import native_group
 from .rendezvous import Rendezvous, check_can_come
 
+_TIME_TO_RETURN = 30.0  # Seconds. A rank that the default group has lost may only have been paused.
 _UNUSED_TAG = 2**31 - 1
 
 # Under TORCH_DISTRIBUTED_DEBUG=DETAIL, each of a group's collectives first waits in one of these.
@@ -53,6 +55,11 @@ def _noting_the_checker(original: Callable[..., None]) -> Callable[..., None]:
     return initialize
 
 
+def _check(world: Any, ranks: list[int], end_of_patience: float) -> None:
+    if time.monotonic() > end_of_patience or world.change_among(ranks):
+        check_can_come(world, ranks)
+
+
 def _meeting_first(original: Callable[..., None]) -> Callable[..., None]:
     """Nothing ends Gloo's own wait for the ranks of a new group, so they first meet where something does."""
 
@@ -60,9 +67,9 @@ def _meeting_first(original: Callable[..., None]) -> Callable[..., None]:
         maker = sys._getframe(1)
         names = maker.f_locals if maker.f_code.co_name == "_new_process_group_helper" else {}
         if (ranks := names.get("global_ranks_in_group")) and (world := native_group()) is not None:
-            check = functools.partial(check_can_come, world, ranks)
+            check = functools.partial(_check, world, ranks, time.monotonic() + _TIME_TO_RETURN)
             store, timeout = c10d.PrefixStore("before Gloo", arguments[0]), names["timeout"].total_seconds()
-            Rendezvous(store, arguments[1], ranks, timeout, check, may_retry=False).exchange(None)
+            Rendezvous(store, arguments[1], ranks, timeout, check, world).exchange(None)
         original(backend, *arguments, **options)
 
     return initialize

@@ -98,7 +98,6 @@ def _run_handlers() -> None:
     with contextlib.ExitStack() as handlers:  # Each runs even if another raises.
         if "torch.distributed.c10d_logger" in modules:  # The call that they interrupt stays the program's last.
             handlers.callback(extension.load().keep_last_calls())
-        handlers.callback(extension.load().begin_handlers())
         due, _held.handlers = _held.handlers, {}
         for handler in reversed(due.values()):
             handlers.callback(handler)
@@ -131,7 +130,6 @@ def _wrapped(handler: Any) -> Any:
     is_the_programs = callable(handler) and handler is not signal.default_int_handler
     if not is_the_programs or isinstance(handler, _Wrapper) or _only_watches_workers(handler):
         return handler
-    extension.load().note_handler()
     return _Wrapper(handler)
 
 

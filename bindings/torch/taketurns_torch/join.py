@@ -152,7 +152,9 @@ def join(request: Any, options: Options) -> Any:
     machine = socket.gethostname()
 
     check_alive = functools.partial(check_can_come, native_group() if is_subgroup else None, job_ranks)
-    rendezvous = Rendezvous(request.store, rank, job_ranks, timeout, check_alive, may_retry=not is_subgroup)
+    rendezvous = Rendezvous(
+        request.store, rank, job_ranks, timeout, check_alive, native_group() if is_subgroup else None
+    )
     description = _describe(job_ranks)
     cards = rendezvous.exchange({"addresses": offer, "machine": machine, "key": key_offer, "ranks": description})
     _check_same_ranks(description, cards)

@@ -51,13 +51,13 @@ class Rendezvous:
         job_ranks: list[int],
         timeout: float,
         check: Callable[[], None],
-        may_retry: bool = True,
+        world: Any = None,
     ) -> None:
         """`check` is called during every wait, and may end it by raising.
 
-        Unless a rank that gives up `may_retry`, that ends the others' waits too.
+        In a subgroup of the default group `world`, a rank that gives up ends the others' waits too.
         """
-        self._may_retry = may_retry
+        self._launch = world and world.name()
         self.name = secrets.token_hex(8)
         self.claims = Claims(store, len(job_ranks))
         self._token = self.name
@@ -112,13 +112,13 @@ class Rendezvous:
             return self._collect(entry) if self._rank == 0 else self._contribute(entry)
         except DistError as error:
             with contextlib.suppress(RuntimeError):  # The store may be what has failed.
-                if not self._may_retry and not self._notes.has(self._key_of_giving_up()):
+                if self._launch and not self._notes.has(self._key_of_giving_up()):
                     cause = str(error).removeprefix("taketurns: ")
                     self._notes.set(self._key_of_giving_up(), f"rank {self._job_ranks[self._rank]} gave up: {cause}")
             raise
 
     def _key_of_giving_up(self) -> str:
-        return f"taketurns/{self.name}/given up"
+        return f"taketurns/{self.name}/given up in {self._launch}"
 
     def _collect(self, entry: str) -> dict[str, Any]:
         keys = [self._key(rank) for rank in range(len(self._job_ranks))]
@@ -181,7 +181,7 @@ class Rendezvous:
         self._check()
         if self._given_up.is_set():
             raise DistStoreError("taketurns: the join was given up")
-        if not self._may_retry and self._waited > _MAX_GAP and (cause := self._notes.find(self._key_of_giving_up())):
+        if self._launch and self._waited > _MAX_GAP and (cause := self._notes.find(self._key_of_giving_up())):
             time.sleep(_TIME_FOR_NEWS)
             self._check()
             raise DistStoreError(f"taketurns: {cause}")

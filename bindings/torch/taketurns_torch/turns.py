@@ -22,6 +22,7 @@ _Place = tuple[tuple[CodeType, int], ...]
 _SLICE = 0.05  # Seconds. A Ctrl-C that the kernel gives to another thread does not end a wait for a lock.
 _SHORT_SLICE = 0.001
 _STALLED_SLICES = 60  # A thread that stands still for so long is taken to be waiting for a callback.
+_CARE_IN_A_SHARED_GROUP = 10  # A wrong guess fails the job there, so it takes so many times as long.
 _WEIGHT_OF_A_BUSY_SLICE = 0.05  # It may be spinning, but is more likely to be computing.
 _FRAMES_OF_A_PLACE = 4
 
@@ -34,6 +35,7 @@ class RunningHook:
         self._clock = time.pthread_getcpuclockid(self._thread)
         self._cpu_time = time.thread_time()
         self.idle_slices = 0.0
+        self.has_waited = False
         self.places: set[_Place] = set()
 
     def look(self, slices: float) -> _Place | None:
@@ -59,7 +61,7 @@ class Turn:
         self.is_due = is_due  # Whether its future is done.
         self._works = works
         self.may_communicate = threading.Event()
-        self.has_stopped = threading.Event()  # At its end, or before a collective.
+        self.is_cancelled = False
         self.until_ended = threading.Lock()
         self.until_ended.acquire()
 
@@ -79,7 +81,6 @@ class Turn:
             native.call_before_collectives(None)
             self.is_due = lambda: True
             del self.action  # These hold tensors, and may hold the model.
-            self.has_stopped.set()
             self.until_ended.release()
 
 
@@ -101,6 +102,7 @@ class Sequence:
         self._passes = 0
         self._trainer = _Trainer()
         self._groups: frozenset[str] = frozenset()  # Those that the callbacks have used.
+        self._own_groups: set[str] = set()  # Nothing else had used these, so nothing can race with them.
         self._places_of_waits: set[_Place] = set()
         self._patience_with_other_models = _STALLED_SLICES
 
@@ -117,14 +119,10 @@ class Sequence:
         works: tuple[weakref.ref[Any], ...] = (),
         is_due: Callable[[], bool] = lambda: True,
     ) -> Turn:
-        """One that is due already runs before this returns, as far as it can without any turn's communicating."""
-        is_next = is_due() and (not self.turns or self.turns[-1].has_ended)
         self._trainer = _this_thread.trainer
         self._trainer.sequences.add(self)
         self.turns.append(turn := Turn(action, works, is_due))
         self._queue.put(functools.partial(turn.run, self._await_permission))
-        while is_next and not turn.has_stopped.wait(_SLICE):
-            pass
         return turn
 
     def finish(self, is_needed: Callable[[Turn], bool] = lambda _: True) -> None:
@@ -162,16 +160,19 @@ class Sequence:
 
     def _await_permission(self, turn: Turn, group: str) -> None:
         """A wrong guess here cannot mix data up, since the collectives have labels."""
+        if group not in self._groups and (ours := extension.load().group_named(group)) and ours.calls() <= 1:
+            self._own_groups.add(group)
         self._groups |= {group}
-        turn.has_stopped.set()
         behind_another = 0.0
         while not turn.may_communicate.wait(step := self._step()):
             behind_another = behind_another + step / _SLICE if self._may_pass_another_model() else 0.0
             if behind_another > self._patience_with_other_models:  # Other ranks may end their passes in another order.
                 self._patience_with_other_models = 0
                 turn.may_communicate.set()
-            elif self._is_hook_waiting(step / _SLICE):
+            elif self._is_hook_waiting(step / _SLICE, group):
                 turn.may_communicate.set()
+        if turn.is_cancelled:
+            raise RuntimeError("taketurns: backward() has raised, so its callbacks start no collectives")
 
     def _step(self) -> float:
         return _SHORT_SLICE if self._places_of_waits or not self._patience_with_other_models else _SLICE
@@ -181,14 +182,16 @@ class Sequence:
             return False
         return all(other is self or self._groups.isdisjoint(other._groups) for other in list(self._trainer.sequences))
 
-    def _is_hook_waiting(self, slices: float) -> bool:
+    def _is_hook_waiting(self, slices: float, group: str) -> bool:
         if (hook := self.running_hook) is None:
             return False
         place = hook.look(slices)
-        if hook.idle_slices >= _STALLED_SLICES:
+        if hook.idle_slices >= _STALLED_SLICES * (1 if group in self._own_groups else _CARE_IN_A_SHARED_GROUP):
             self._places_of_waits |= hook.places
-            hook.idle_slices = 0
-        return place in self._places_of_waits
+        elif hook.has_waited or place not in self._places_of_waits:  # It may only be slow to wake from the last wait.
+            return False
+        hook.idle_slices, hook.has_waited = 0, True
+        return True
 
 
 class _ThreadState(threading.local):
@@ -227,8 +230,9 @@ def finish(is_needed: Callable[[Turn], bool]) -> None:
         sequence.finish(is_needed)
 
 
-def release_all() -> None:
-    """For a backward pass that has raised. Other ranks may never make the callbacks' calls, so this does not wait."""
+def cancel_all() -> None:
+    """For a backward pass that has raised. Its callbacks' collectives would race with the program's next ones."""
     for sequence in list(_this_thread.trainer.sequences):
         for turn in sequence.turns:
+            turn.is_cancelled |= not turn.may_communicate.is_set()
             turn.may_communicate.set()

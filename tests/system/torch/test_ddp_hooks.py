@@ -230,16 +230,13 @@ def share_a_workspace(way):
     def hook(_, bucket):
         def copy_out(_):
             time.sleep(0.02)
-            if way != "polled":
-                dist.all_reduce(total, dist.ReduceOp.MAX)
+            dist.all_reduce(total, dist.ReduceOp.MAX)
             return bucket.buffer().copy_(total)
 
         total = workspace[: bucket.buffer().numel()].copy_(bucket.buffer())
         future = (work := dist.all_reduce(total, async_op=True)).get_future()
-        while not future.done():
-            time.sleep(0.001)
-        if way != "polled":
-            (future if way == "future" else work).wait()
+        ways = {"future": future.wait, "polled": lambda: list(iter(future.done, True)), "barrier": dist.barrier}
+        (ways | {"all": lambda: torch.futures.wait_all([future])}).get(way, work.wait)()
         result = (ready if way == "own" else future).then(lambda _: None).then(copy_out)
         assert result.done()
         return result
@@ -250,7 +247,7 @@ def share_a_workspace(way):
         check_gradients(model)
 
 
-@pytest.mark.parametrize("way", ["own", "work", "future", "polled"])
+@pytest.mark.parametrize("way", ["own", "work", "future", "polled", "all", "barrier"])
 def test_the_callback_of_a_done_future_runs_at_once(way):
     ranks.run(share_a_workspace, 2, way)
 
@@ -265,8 +262,8 @@ def clipping(group, then=lambda: None):
 
 
 def limit_the_buckets_in_flight(way):
-    rank, room, works, futures = start(), threading.Semaphore(1 if way == "semaphore" else 100), [], []
-    signal.alarm(120)
+    rank, room, works, futures = start(), threading.Semaphore(2 if way == "semaphore" else 100), [], []
+    signal.alarm(ranks.PATIENCE)
 
     def hook(_, bucket):
         room.acquire()
@@ -345,11 +342,14 @@ def raise_between_buckets():
     def hook(_, bucket):
         if bucket.index() > 0:
             raise MemoryError
-        return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(clipping(None, has_run.set))
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(clipping(None))
+        future.add_done_callback(lambda _: has_run.set())
+        return future
 
     with pytest.raises((MemoryError, RuntimeError)):
         backward(model_with(hook, find_unused_parameters=True))
-    assert has_run.wait(60)
+    time.sleep(dist.get_rank())
+    assert summed(1).wait()[0] == 2 and has_run.wait(60)
 
 
 def test_callbacks_run_although_the_backward_pass_has_raised():

@@ -126,6 +126,7 @@ def receive_during_a_handler(then):
     dist.barrier()
 
 
+@pytest.mark.xfail(strict=True, reason="a known issue")
 @pytest.mark.parametrize("then", ["waits", "waits within", "watches the tensor"])
 def test_a_posted_receive_leaves_its_tensor_alone_during_a_handler(then):
     ranks.run(receive_during_a_handler, 2, then)

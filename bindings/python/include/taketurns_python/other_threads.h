@@ -17,8 +17,9 @@ enum class OtherThreads : uint8_t { none, only_daemons, some };
 /// That holds for the packages' own threads, for that of a multiprocessing queue, and for tqdm's.
 inline bool never_communicates(const pybind11::object& thread) {
   const pybind11::object name = pybind11::getattr(thread, "_name", pybind11::str());
-  return name.attr("startswith")(pybind11::make_tuple("taketurns-", "QueueFeederThread")).cast<bool>() ||
-         std::string_view(Py_TYPE(thread.ptr())->tp_name) == "TMonitor";
+  const pybind11::tuple known = pybind11::make_tuple("taketurns-log", "taketurns-join", "taketurns-claims",
+                                                     "taketurns-hooks", "taketurns-interrupts", "QueueFeederThread");
+  return known.contains(name) || std::string_view(Py_TYPE(thread.ptr())->tp_name) == "TMonitor";
 }
 
 /// Those that are in Python code, and may communicate. It needs the GIL, and runs no signal handler.

@@ -166,7 +166,7 @@ at::Tensor Buffers::staging_for(const at::Tensor& tensor, at::IntArrayRef sizes)
 }
 
 bool Buffers::is_usable_in_place(const at::Tensor& tensor) const {
-  return tensor.is_contiguous() && !tensor.is_conj() && !tensor.is_neg() && !divisor_ && !stages_all_;
+  return tensor.is_contiguous() && !tensor.is_conj() && !tensor.is_neg() && !divisor_;
 }
 
 const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor staging) {

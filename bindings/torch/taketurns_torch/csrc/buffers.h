@@ -31,9 +31,6 @@ class Buffers {
   /// numbers. An average of flags is true if any of them is.
   Arithmetic reduce_by(const c10d::ReduceOp& operation, const at::Tensor& tensor, int ranks);
 
-  /// The tensors that are taken from now on are all used through copies.
-  void stage_all() { stages_all_ = true; }
-
   Output updated(const at::Tensor& tensor) { return target(tensor, Access::update); }
   Output written(const at::Tensor& tensor) { return target(tensor, Access::write); }
   std::vector<Output> written(const Tensors& tensors);
@@ -91,7 +88,6 @@ class Buffers {
   std::vector<Use> uses_;
   int64_t bytes_ = 0;
   bool has_staging_ = false;
-  bool stages_all_ = false;
   std::optional<int> divisor_;                            // For an average of integers.
   std::map<const std::byte*, const std::byte*> targets_;  // Maps the start of each output to its end.
 };

@@ -2,7 +2,6 @@
 #include <c10/util/hash.h>
 
 #include "backend.h"
-#include "signals.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -298,15 +297,10 @@ Backend::Result Backend::recv(Tensors& tensors, int source, int tag) {
 
 Backend::Result Backend::receive(Tensors& tensors, int source, int tag) {
   Buffers buffers;
-  const bool is_shielded = may_meet_a_handler() && !is_in_blocking_call();
-  if (is_shielded) buffers.stage_all();
   const Output data = buffers.written(only(tensors));
   const OpType type = source == Group::kAnySource ? OpType::RECVANYSOURCE : OpType::RECV;
-  Result work =
-      start({type, "taketurns:recv"}, buffers, c10d::kUnsetTimeout,
-            {[=, type = type_of(tensors[0])](Group& group) { return group.receive(data, source, tag, type); }});
-  if (is_shielded) static_cast<Work&>(*work).task().release();  // The program may watch the tensor, and not wait.
-  return work;
+  return start({type, "taketurns:recv"}, buffers, c10d::kUnsetTimeout,
+               {[=, type = type_of(tensors[0])](Group& group) { return group.receive(data, source, tag, type); }});
 }
 
 }  // namespace taketurns::pytorch

@@ -10,6 +10,12 @@
 namespace taketurns::pytorch {
 namespace {
 
+/// It goes past the backend's own wrapper, in which a signal handler could run.
+bool is_done(const pybind11::object& future) {
+  const pybind11::object done = future.attr("done");
+  return (pybind11::hasattr(done, "__wrapped__") ? done.attr("__wrapped__")(future) : done()).cast<bool>();
+}
+
 pybind11::tuple call_noting_sources(const pybind11::function& get_future, const pybind11::object& work) {
   Work::FutureRequests requests;
   const pybind11::object future = get_future(work);
@@ -43,12 +49,12 @@ void await_source(const Source& source) {
 
 /// A future may be done before the last of its task's callbacks, so this looks at both.
 void await_callbacks(Task& task, const pybind11::object& future) {
-  if (future.attr("done")().cast<bool>()) return;
+  if (is_done(future)) return;
   const pybind11::gil_scoped_release without_gil;
   task.await_callbacks([&] {
     if (task.await_finished(std::chrono::milliseconds(1))) return true;
     const pybind11::gil_scoped_acquire with_gil;
-    return future.attr("done")().cast<bool>();
+    return is_done(future);
   });
 }
 
@@ -60,7 +66,7 @@ pybind11::object wait_for_future(const pybind11::function& own_wait, const pybin
   if (sources.size() > 1) await_together(sources);
   if (sources.empty()) sources.emplace_back();  // Any callback may be the one to complete a program's own future.
   for (const Source& source : sources) {
-    if (!future.attr("done")().cast<bool>()) await_source(source);
+    if (!is_done(future)) await_source(source);
   }
   for (const Source& source : sources) {
     const std::shared_ptr<Task> task = Callback::current() != nullptr ? source.task.lock() : nullptr;

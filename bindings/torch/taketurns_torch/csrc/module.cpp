@@ -197,6 +197,8 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       .def("is_busy", is_busy, without_gil)
       .def("leave", leave, without_gil)
       .def("abort", &SharedGroup::abort, without_gil)
+      .def(
+          "name", [](const SharedGroup& self) { return self.options().name; }, without_gil)
       .def("has_deaths", &SharedGroup::has_deaths, without_gil)
       .def("has_failed_by_silence", has_failed_by_silence, without_gil)
       .def("change_among", &SharedGroup::change_among, without_gil)

@@ -7,8 +7,6 @@
 #include <set>
 #include <thread>
 
-#include "base/per_process.h"
-#include "completer.h"
 #include "task.h"
 
 namespace taketurns::pytorch {
@@ -75,38 +73,7 @@ int64_t bytes_moved() {
   return moved.count();
 }
 
-std::atomic<bool> has_handlers = false;
-
-struct RunningHandlers {
-  std::mutex mutex;
-  int count = 0;
-  std::vector<std::function<void()>> put_off;
-};
-
-/// Call the result once the handlers have returned.
-std::function<void()> begin_handlers() {
-  auto& running = per_process<RunningHandlers>();
-  const std::lock_guard lock(running.mutex);
-  ++running.count;
-  return [&running] {
-    if (&running != &per_process<RunningHandlers>()) return;  // One of them has forked.
-    const pybind11::gil_scoped_release without_gil;
-    const std::lock_guard lock(running.mutex);
-    if (--running.count > 0) return;
-    for (auto& action : std::exchange(running.put_off, {}))
-      Completer::run(nullptr, [action = std::move(action)] { run_between_handlers(action); });
-  };
-}
-
 }  // namespace
-
-bool may_meet_a_handler() { return has_handlers && can_run_handlers(); }
-
-void run_between_handlers(std::function<void()> action) {
-  auto& running = per_process<RunningHandlers>();
-  const std::lock_guard lock(running.mutex);
-  running.count > 0 ? running.put_off.push_back(std::move(action)) : action();
-}
 
 void bind_signals(pybind11::module_& module) {
   module.def("aborts_for_unfinished", aborts_for_unfinished, WithoutGil());
@@ -114,8 +81,6 @@ void bind_signals(pybind11::module_& module) {
   module.def("interrupt_may_be_pending", interrupt_may_be_pending);
   module.def("is_ctrl_c_repeated", is_ctrl_c_repeated);
   module.attr("MIN_CTRL_C_GAP") = to_seconds(python::kMinCtrlCGap);
-  module.def("note_handler", [] { has_handlers = true; });
-  module.def("begin_handlers", begin_handlers, WithoutGil());
   module.def("keep_last_calls", SharedGroup::keep_last_calls, WithoutGil());
   pybind11::class_<Lent>(module, "Lent", pybind11::module_local())
       .def_readonly("last_call", &Lent::last_call)

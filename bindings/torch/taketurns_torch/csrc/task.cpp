@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "completer.h"
-#include "signals.h"
 #include "sole_wait.h"
 
 namespace taketurns::pytorch {
@@ -134,7 +133,7 @@ void Task::release() {
   std::unique_lock lock(mutex_);
   if (is_finished_ || future_ || group_->is_inherited()) return;
   lock.unlock();
-  after_end(nullptr, &Task::advance_unasked);
+  after_end(nullptr, &Task::advance);
 }
 
 void Task::after_end(const void* queue, void (Task::*method)()) {
@@ -212,10 +211,6 @@ void Task::advance() {
   if (obstacle()) future();  // Its Completer then waits.
   lock.lock();
   if (!future_) mark_finished();
-}
-
-void Task::advance_unasked() {
-  is_receive() ? run_between_handlers([task = shared_from_this()] { task->advance(); }) : advance();
 }
 
 void Task::complete_future() {

@@ -77,7 +77,6 @@ class Task : public std::enable_shared_from_this<Task> {
   void release_storages();
   /// Finishes a task that has ended, unless that needs a Completer.
   void advance();
-  void advance_unasked();
   void complete_future();
   /// An earlier task that a barrier must still wait for.
   std::shared_ptr<Task> obstacle() const;
