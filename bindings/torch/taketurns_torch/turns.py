@@ -133,8 +133,7 @@ class Sequence:
         with held_signals.hold():
             for turn in due:
                 turn.may_communicate.set()
-            while not _ends_soon(due[-1]):
-                pass
+            _await_end(due[-1])
 
     def end_pass(self) -> None:
         if not self.results:  # Each bucket has asked for this call.
@@ -154,9 +153,12 @@ class Sequence:
         """These callbacks have only ever computed, so those of a collective that is left running may come later."""
         for turn in self.turns:
             turn.may_communicate.set()
-        while self.turns and (self.turns[0].is_due() or not all(result.done() for result in self.results.values())):
-            if _ends_soon(self.turns[0]):
-                self.turns.popleft()
+
+        def may_give_up() -> bool:
+            return not self.turns[0].is_due() and all(result.done() for result in self.results.values())
+
+        while self.turns and _await_end(self.turns[0], may_give_up):
+            self.turns.popleft()
 
     def _await_permission(self, turn: Turn, group: str) -> None:
         """A wrong guess here cannot mix data up, since the collectives have labels."""
@@ -203,9 +205,12 @@ class _ThreadState(threading.local):
 _this_thread = _ThreadState()
 
 
-def _ends_soon(turn: Turn) -> bool:
+def _await_end(turn: Turn, may_give_up: Callable[[], bool] | None = None) -> bool:
     try:
-        return turn.until_ended.acquire(timeout=_SLICE)
+        while not (may_give_up and may_give_up()):
+            if turn.until_ended.acquire(timeout=_SLICE):
+                return True
+        return False
     except KeyboardInterrupt:
         interrupts.abort_busy_groups()
         raise
