@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """A source is renamed while it is sent, and another program writes it through a mapping. The last check opens the
-source by its old name to write its pages back, so nothing is written back, and later writes move no time. Both ends exit
-0 with a copy of a state that the source never had. CONTROL=1 leaves the name alone."""
+source by its old name to write its pages back, so nothing is written back, and later writes move no time. Both ends
+exit 0 with a copy of a state that the source never had. CONTROL=1 leaves the name alone."""
 
 import tempfile
 
