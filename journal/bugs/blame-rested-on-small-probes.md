@@ -18,6 +18,9 @@ Probes were small, so a complaint about data was believed untested. And one pair
 A rank tries data with those that it complains of, on a real stream (`CutProbes`). If any probe fails, the leader waits until every rank of the two hosts has tried the other host and its own neighbours (`Blame`).
 A fault that comes and goes can pass any probe, so data that is blocked in a second generation counts without one.
 
+At first the ranks with the fewest cuts were kept. The tester of this fix found that a blocked host with many ranks then outlasted all the healthy ones
+(`membership/blocked-host-outlasts-the-healthy-ones`), so cuts are now counted between hosts first (`Cuts.CostAHostThatFails*`).
+
 Padding the monitor's notes was rejected. They are smaller than the least packet of data, and would stop the votes behind them.
 
 ## Cost

@@ -11,18 +11,22 @@ RankSet without_cuts(const RankSet& voters, const std::vector<Cut>& cuts, const 
     int accusations = 0;
   };
   std::map<uint32_t, Party> parties;
+  std::map<Address, std::set<Address>> opposing_hosts;
+  const auto host_of = [&](size_t rank) { return standing.hosts.empty() ? Address() : standing.hosts[rank]; };
   RankSet kept = voters;
   for (const auto& [from, to] : cuts) {
     if (!voters[from] || !voters[to]) continue;
     parties[from].opponents.set(to);
     parties[to].opponents.set(from);
+    opposing_hosts[host_of(from)].insert(host_of(to));
+    opposing_hosts[host_of(to)].insert(host_of(from));
     ++parties[to].accusations;
     kept.reset(from).reset(to);
   }
   std::vector<int> order = ranks_in(voters & ~kept);
   std::ranges::sort(order, {}, [&](int rank) {
     const Party& party = parties.at(rank);
-    return std::tuple(standing.newcomers[rank], party.opponents.count(),
+    return std::tuple(standing.newcomers[rank], opposing_hosts.at(host_of(rank)).size(), party.opponents.count(),
                       standing.admitted.empty() ? 0 : standing.admitted[rank], standing.cut_before[rank],
                       party.accusations, rank);
   });

@@ -25,6 +25,7 @@ Standing standing_in(const Charter& charter) {
     standing.on_probation[rank] = charter.is_probation() && !member.previous;
     standing.newcomers[rank] = member.admitted == charter.generation;
     standing.admitted.push_back(member.admitted);
+    standing.hosts.push_back({member.profile.listed.host});
   }
   return standing;
 }

@@ -172,6 +172,19 @@ TEST(Shrink, NobodyBelievesTheRanksOfADeafHost) {
   }
 }
 
+TEST(Cuts, CostAHostThatFailsWithSeveralOthersHoweverManyRanksItHas) {
+  for (const uint32_t large : {3, 6}) {
+    Standing standing;
+    std::vector<Cut> cuts;
+    for (uint32_t rank = 0; rank < large + 3; ++rank) {
+      standing.hosts.push_back(Address::ipv4(rank < large ? 0 : rank, 0));
+      if (rank < large) cuts.insert(cuts.end(), {{rank, large}, {rank, large + rank % 3}});
+    }
+    EXPECT_THAT(ranks_in(without_cuts(first_ranks(large + 3), cuts, standing)),
+                ElementsAre(large, large + 1, large + 2));
+  }
+}
+
 TEST(Cuts, CostTheFewestRanksAndANewcomerBeforeAMember) {
   const RankSet all = first_ranks(5);
   const auto dropped = [&](const std::vector<Cut>& cuts, RankSet newcomers, const std::vector<uint64_t>& admitted) {
