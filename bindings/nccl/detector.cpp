@@ -24,11 +24,16 @@ std::vector<NicStatistics> nics_of(SharedReactor& shard) {
 Detector::Detector(const Config& config, const Key& key, SharedReactor& home)
     : config_(config), home_(home), address_(home.address()) {
   has_several_nics_ = !nics_of(home_).empty();
+  const auto on_change = [this] {
+    home_.post([this] {
+      if (monitor_ && !is_stopped_) monitor_->on_witness_change();
+    });
+  };
   std::unique_ptr<Witness> witness;
   try {
     if (config_.trust_closed_ports)
-      witness = make_witness(
-          has_several_nics_ ? Address().with_port(address_.port) : address_, config_.settings.ports, [] {}, key);
+      witness = make_witness(has_several_nics_ ? Address().with_port(address_.port) : address_, config_.settings.ports,
+                             on_change, key);
   } catch (const Error& error) {
     log(LogLevel::warn, fmt::format("a death will show only after TAKETURNS_SILENCE: {}", error.what()).c_str());
   }
@@ -61,6 +66,7 @@ Identity Detector::identity() const {
 }
 
 void Detector::stop() {
+  if (witness() != nullptr) witness()->stop();
   home_.change(Access::change, [this](Access&) {
     is_stopped_ = true;
     subscriptions_.clear();

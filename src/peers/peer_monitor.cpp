@@ -17,6 +17,7 @@ constexpr std::byte kOther{1};
 constexpr Duration kNewsLife = std::chrono::minutes(15);
 /// By then a peer has echoed the first probes of its other addresses.
 constexpr Duration kTimeToValidate = std::chrono::milliseconds(250);
+constexpr Duration kQuickRedial = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -39,9 +40,11 @@ PeerMonitor::PeerMonitor(Core& core, PeerId id, IsVacant is_vacant)
                       redial_witnesses();
                       if (!peers_.empty()) upkeep_timer_.fire_by(core_.awake() + Witness::kRedialInterval);
                     }),
-      rails_timer_(core, [this] {
-        for (const auto& [id, peer] : peers_) dial_rails(peer);
-      }) {
+      rails_timer_(core,
+                   [this] {
+                     for (const auto& [id, peer] : peers_) dial_rails(peer);
+                   }),
+      redial_timer_(core, [this] { redial_broken_witnesses(); }) {
   assert(id != 0);
 }
 
@@ -76,6 +79,16 @@ void PeerMonitor::on_witness_change() {
   for (auto& [id, peer] : peers_) {
     if (peer.probed_since != kNever) update_probing(peer);
     if (sight_of(peer.card) >= Witness::Sight::closed) review_soon(id);
+  }
+  redial_broken_witnesses();
+}
+
+// A death goes unseen for as long as there is no connection.
+void PeerMonitor::redial_broken_witnesses() {
+  for (const auto& [id, peer] : peers_) {
+    if (!witness_ || !witness_->has_just_broken(peer.card.witness)) continue;
+    dial_witness(peer);
+    redial_timer_.fire_by(core_.awake() + kQuickRedial);
   }
 }
 

@@ -111,6 +111,7 @@ class PeerMonitor {
   void dial_witness(const Peer& peer);
   void dial_rails(const Peer& peer);
   void redial_witnesses();
+  void redial_broken_witnesses();
   bool has_ended(Peer& peer);
   bool has_left_this_host(Peer& peer);
   void suspect_if_due(Peer& peer);
@@ -139,6 +140,7 @@ class PeerMonitor {
   DeadlineTimer review_timer_;
   DeadlineTimer upkeep_timer_;
   DeadlineTimer rails_timer_;
+  DeadlineTimer redial_timer_;
 };
 
 }  // namespace taketurns

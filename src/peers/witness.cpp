@@ -101,6 +101,13 @@ class TcpWitness : public Witness {
     return peer != peers_.end() ? peer->second.sight() : Sight::none;
   }
 
+  bool has_just_broken(const Card& card) const override {
+    const std::lock_guard lock(mutex_);
+    const auto peer = peers_.find(card.id);
+    return peer != peers_.end() && peer->second.sight() <= Sight::none &&
+           real_now() < peer->second.last_broken + 2 * kRedialInterval;
+  }
+
   bool is_refused_outright(const Card& card) const override {
     const std::lock_guard lock(mutex_);
     const auto peer = peers_.find(card.id);
@@ -194,6 +201,7 @@ class TcpWitness : public Witness {
     bool has_rails = false;  // Some of its connections may outlast it, because their NIC is dead.
     std::optional<Time> connecting_until;
     Time next_dial{};
+    Time last_broken = Time::min();
     std::optional<PlainDial> plain_dial;
 
     bool is_dialled() const { return dials > 0 || plain_dial; }
@@ -306,6 +314,7 @@ class TcpWitness : public Witness {
     if (connection.stage != Stage::established) return;
     Peer& peer = peers_[connection.peer];
     peer.connections += change;
+    if (change < 0) peer.last_broken = real_now();
     if (connection.signing == Signing::signed_segments) peer.signed_connections += change;
     has_changed_ = true;
   }

@@ -57,6 +57,8 @@ class Witness {
   /// Keeps a further connection on each of these rails, as far as there is room. The end of any is the peer's.
   virtual void watch_rails(const Target& /*peer*/, const std::vector<NamedRail>& /*rails*/) {}
   virtual Sight sight_of(const Card& peer) const = 0;
+  /// Whether the last connection has failed in the last few seconds, so that a new dial is likely to work.
+  virtual bool has_just_broken(const Card& /*peer*/) const { return false; }
   /// Whether there has never been a connection, and the last dial was answered with a reset, as at a closed port.
   virtual bool is_refused_outright(const Card& /*peer*/) const { return false; }
   /// Dials a peer whose sight is `closed`, unless that is under way.

@@ -43,6 +43,29 @@ TEST(Exits, FailNobodyWhereverACutBeginsAndThoughTheHostVanishesToo) {
   }
 }
 
+TEST(Exits, FailNoReceiveWhoseSenderSucceededAndVanishedWithItsNetwork) {
+  for (const size_t count : {10, 100'000}) {
+    for (const sim::HostId cut : {0, 1}) {
+      for (int packets = 0; packets < 12; ++packets) {
+        SCOPED_TRACE(testing::Message() << count << " numbers, host " << cut << ", packet " << packets);
+        WarmJob job(3);
+        int left = packets;
+        job.passes = [&](const sim::Datagram& datagram) { return datagram.from != cut || left-- > 0; };
+        job.data[1].clear();
+        job.send(count);
+        for (int step = 0; step < 5000 && !job.outcomes[0].time; ++step) job.pass(100us);
+        if (!job.outcomes[0].time) left = INT_MAX;
+        while (!job.outcomes[0].time) job.pass(10us);
+        job.passes = [](const sim::Datagram& datagram) { return datagram.from != 0; };
+        job.hosts[0].kill();
+        job.pass(2 * kSilence);
+        for (const int rank : {0, 1}) EXPECT_TRUE(job.has_succeeded(rank)) << job.error_of(rank);
+        EXPECT_EQ(job.data[1], job.data[0]);
+      }
+    }
+  }
+}
+
 TEST(Exits, WaitUntilEveryTokenIsAcknowledged) {
   WarmJob job(4);
   job.is_cut = [](int from, int to) { return from == 1 && to == 0; };

@@ -132,14 +132,49 @@ TEST_P(OneEnd, NamesAPeerThatIsKilledSoonAfterACutHasResetItsConnection) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
+// Each reset would otherwise leave the ranks without a connection for Witness::kRedialInterval.
+TEST_P(OneEnd, DialsAgainSoonAfterAResetThoughUdpPasses) {
+  const bool permitted = run_in_own_network([&] {
+    start(100);
+    const Clock::time_point began = Clock::now();
+    for (int round = 0; round < 6; ++round) {
+      shell("ss -HKtn state established");
+      ASSERT_TRUE(eventually([] { return !output_of("sleep 0.1; ss -Htn state established").empty(); }));
+    }
+    EXPECT_LT(Clock::now() - began, 4 * Witness::kRedialInterval);
+    std::this_thread::sleep_for(1s);  // For the greeting.
+    kill(other_->process(), SIGKILL);
+    EXPECT_THAT(error_of([&] { carry(channels_); }).what(), HasSubstr("its port is closed"));
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_P(OneEnd, FailsAtTheSilenceIfOnlyLargePacketsAreDropped) {
+  set("TAKETURNS_SILENCE", "6s");
+  const bool permitted = run_in_own_network([&] {
+    start(100);
+    const Clock::time_point before = Clock::now();
+    drop_packets("udp length > 500");
+    const Clock::time_point after = Clock::now();
+    EXPECT_EQ(error_of([&] { carry(channels_); }).result, Result::remote_error);
+    EXPECT_GT(Clock::now() - before, 5500ms);
+    EXPECT_LT(Clock::now() - after, 8500ms);
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
 TEST_P(OneEnd, OutlastsCutsThatResetItsConnectionAndThenAPause) {
   const bool permitted = run_in_own_network([&] {
     start(3);
     for (const Duration length : {2500ms, 1200ms, 2500ms}) {
+      ASSERT_TRUE(eventually([] { return !output_of("ss -Htn state established").empty(); }));
       shell(
           "nft 'add table ip wall; add chain ip wall in { type filter hook input priority 0; }; "
           "add rule ip wall in meta l4proto udp drop; add rule ip wall in tcp flags & rst == 0 reject with tcp reset'");
-      std::this_thread::sleep_for(length);
+      std::this_thread::sleep_for(length / 2);
+      shell("ss -HKtn state established");  // A signed connection ignores the firewall's resets.
+      std::this_thread::sleep_for(length / 2);
+      ASSERT_EQ(output_of("ss -Htn state established"), "");
       shell("nft flush ruleset");
       std::this_thread::sleep_for(500ms);
     }

@@ -390,6 +390,48 @@ TEST_F(ProxiedWitness, BelievesNoRecordedGreetings) {
   EXPECT_EQ(other->sight_of(own->card()), Sight::closed);
 }
 
+TEST(WitnessHandshake, RefusesEachGreetingIfAnyOfItsBitsIsDamaged) {
+  const std::unique_ptr<Crypto> crypto = make_system_crypto();
+  const Secret secret = witness_secret(kKey, 1);
+  std::array ends{WitnessHandshake(*crypto, secret, {}), WitnessHandshake(*crypto, secret, {})};
+  int step = 0;
+  for (std::optional next = ends[0].open(3, {}); next; next = ends[++step % 2].reply()) {
+    WitnessHandshake& reader = ends[1 - step % 2];
+    for (size_t bit = 0; bit < 8 * sizeof(Greeting); ++bit) {
+      Greeting damaged = *next;
+      std::as_writable_bytes(std::span(&damaged, 1))[bit / 8] ^= std::byte{1} << bit % 8;
+      EXPECT_FALSE(WitnessHandshake(reader).read(damaged)) << "step " << step << ", bit " << bit;
+    }
+    ASSERT_TRUE(reader.read(*next));
+  }
+  EXPECT_EQ(step, 4);
+}
+
+TEST(Witness, CountsNoConnectionWhoseGreetingIsDamagedAtAnyByte) {
+  const std::unique_ptr<Witness> own = make();
+  const std::unique_ptr<Crypto> crypto = make_system_crypto();
+  const Witness::Card dialler{.id = 3};
+  const auto connects = [&](int damaged_step, size_t place) {
+    const Descriptor socket = dial_plainly(own->card().port);
+    WitnessHandshake handshake(*crypto, witness_secret(kKey, own->card().id), {});
+    for (std::optional next = handshake.open(dialler.id, {}); next; next = handshake.reply()) {
+      if (next->step == damaged_step) std::as_writable_bytes(std::span(&*next, 1))[place] ^= std::byte{1};
+      write_greeting(socket, *next);
+      const std::optional<Greeting> answer = read_greeting(socket);
+      if (!answer) return false;
+      EXPECT_TRUE(handshake.read(*answer));
+    }
+    return true;
+  };
+  for (const int step : {0, 2}) {
+    for (size_t place = 0; place < sizeof(Greeting); ++place)
+      EXPECT_FALSE(connects(step, place)) << step << ' ' << place;
+  }
+  EXPECT_EQ(own->sight_of(dialler), Sight::none);
+  EXPECT_TRUE(connects(-1, 0));
+  EXPECT_TRUE(comes_to(*own, dialler, Sight::closed));
+}
+
 TEST_F(ProxiedWitness, KeepsFewConnectionsOfStrangersAndStillTakesAPeers) {
   const size_t before = tcp_sockets().size();
   std::vector<Descriptor> strangers(300);
