@@ -38,7 +38,7 @@ class Context {
    public:
     InnerContext(const NetV11& inner, CommunicatorConfig config, uint64_t communicator, Logger write, Unused profiler);
     InnerContext(const InnerContext&) = delete;
-    ~InnerContext() { inner_.finalize(pointer_); }
+    ~InnerContext() { note_closing(inner_.finalize(pointer_)); }
     void* get() const { return pointer_; }
 
    private:

@@ -21,9 +21,15 @@ inline void check(Result result) {
   if (result != Result::success) throw InnerFailure(result);
 }
 
+/// Destructors close the inner plugin's objects, and leave the last failure here for the call that ran them.
+inline thread_local Result closing_result = Result::success;
+inline void note_closing(Result result) {
+  if (result != Result::success) closing_result = result;
+}
+
 struct CloseComm {
   Result (*close)(void*) = nullptr;
-  void operator()(void* comm) const { close(comm); }
+  void operator()(void* comm) const { note_closing(close(comm)); }
 };
 /// An inner listener, sender or receiver.
 using InnerComm = std::unique_ptr<void, CloseComm>;
@@ -31,7 +37,7 @@ using InnerComm = std::unique_ptr<void, CloseComm>;
 struct Deregister {
   const NetV11* inner = nullptr;
   void* comm = nullptr;
-  void operator()(void* region) const { inner->deregister_memory(comm, region); }
+  void operator()(void* region) const { note_closing(inner->deregister_memory(comm, region)); }
 };
 /// A plugin that needs no registration may leave it null.
 using InnerRegion = std::unique_ptr<void, Deregister>;

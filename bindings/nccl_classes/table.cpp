@@ -64,9 +64,16 @@ Result register_dma_buffer(void* connection, void* data, size_t size, int kind, 
   return register_with<&NetV11::register_dma_buffer>(connection, region, data, size, kind, offset, descriptor);
 }
 
+Result closing(const auto& action) {
+  return forwarded([&] {
+    closing_result = Result::success;
+    action();
+    check(closing_result);
+  });
+}
+
 Result deregister_memory(void* /*connection*/, void* region) {
-  delete static_cast<Region*>(region);
-  return Result::success;
+  return closing([&] { delete static_cast<Region*>(region); });
 }
 
 const NetV11& load_inner(const std::string& name) {
@@ -97,7 +104,7 @@ Result init(void** context, uint64_t communicator, const CommunicatorConfig* giv
 }
 
 Result finalize(void* context) {
-  return forwarded([&] { contexts().finalize(context); });
+  return closing([&] { contexts().finalize(context); });
 }
 
 Result devices(int* count) {
@@ -173,12 +180,11 @@ Result test(void* request, int* done, int* sizes) {
 }
 
 Result close(void* connection) {
-  delete static_cast<Connection*>(connection);
-  return Result::success;
+  return closing([&] { delete static_cast<Connection*>(connection); });
 }
 
 Result close_listener(void* listener) {
-  return forwarded([&] {
+  return closing([&] {
     if (const auto context = contexts().owner_of(listener_at(listener))) context->close(listener_at(listener));
   });
 }

@@ -70,6 +70,25 @@ TEST(ClassAgreement, AnInnerFailureAtAnyCallReachesTheCaller) {
   }
 }
 
+TEST(ClassAgreement, AnInnerFailureToCloseReachesTheCaller) {
+  install({});
+  const Communicator one;
+  const NetV11& net = one.net;
+  HandleBytes handle;
+  void *listener = one.listen(handle), *sender = nullptr, *receiver = nullptr, *region = nullptr, *context = nullptr;
+  while (sender == nullptr) sender = one.try_connect(handle);
+  while (receiver == nullptr) receiver = one.try_accept(listener);
+  Net::check(net.register_memory(sender, &handle, sizeof handle, kHostMemory, &region));
+  Net::check(net.init(&context, 2, nullptr, Net::write_log, nullptr));
+  mock.result_of_closing = Result::system_error;
+  EXPECT_EQ(net.deregister_memory(sender, region), Result::system_error);
+  EXPECT_EQ(net.close_sender(sender), Result::system_error);
+  EXPECT_EQ(net.close_listener(one.listen(handle)), Result::system_error);
+  EXPECT_EQ(net.finalize(context), Result::system_error);
+  mock.result_of_closing = Result::success;
+  EXPECT_EQ(net.close_receiver(receiver), Result::success);
+}
+
 TEST(ClassAgreement, ADamagedAnnouncementIsAnError) {
   install({.damages_announcements = true});
   EXPECT_THAT([] { carry(200); }, ThrowsMessage<NetError>(HasSubstr("in place of the peer's next classes")));

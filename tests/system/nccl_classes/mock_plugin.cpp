@@ -80,7 +80,7 @@ Result unless_failing(const auto& action) {
 template <class Object>
 Result destroy(void* object) {
   delete static_cast<Object*>(object);
-  return Result::success;
+  return mock.result_of_closing;
 }
 
 void expect_registered(void* comm, void* data, size_t size, void* region) {

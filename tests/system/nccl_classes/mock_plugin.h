@@ -16,6 +16,7 @@ struct MockPlugin {
   size_t reluctance = 0;          ///< The percentage of calls that do nothing.
   std::optional<int> calls_left;  ///< The call after these fails with a remote error.
   bool damages_announcements = false;
+  Result result_of_closing = Result::success;  ///< It is also that of deregistering and finalizing.
   size_t handle_size = 40;
   int offload_type = 0;
 
