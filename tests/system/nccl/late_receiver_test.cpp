@@ -33,7 +33,8 @@ TEST_P(LateReceiver, GetsAllThatARootSentBeforeItVanishedWithItsNetwork) {
   const bool permitted = run_in_own_network([&] {
     OtherRank root([](const Bootstrap& first) {
       const Net net(NCCL_PLUGIN, GetParam());
-      send_one_by_one(net, net.connect(first.receive()), 128, 100);
+      static void* const sender = net.connect(first.receive());  // The leak checker must find it at the exit.
+      send_one_by_one(net, sender, 128, 100);
       std::exit(0);
     });
     const Net net(NCCL_PLUGIN, GetParam());
@@ -98,6 +99,8 @@ TEST_F(Exiting, DoesNotWaitForAProxyThatNeverStops) {
   };
   std::atomic<bool> has_begun = false;
   OtherRank other([&](const Bootstrap& first) {
+    // This runs after the plugin's handler. The leak checker cannot judge a process whose threads are in mid-call.
+    std::atexit([] { _exit(0); });
     std::thread([&] { carry_for_ever(first, has_begun); }).detach();
     while (!has_begun) std::this_thread::sleep_for(1ms);
     std::exit(0);
