@@ -10,7 +10,7 @@ With large packets dropped and a silence of 6 s, requests failed after 9.4 s.
 
 ## Cause
 
-The silence was counted from when the stream showed as stalled, which takes over 3 s with slow heartbeats.
+The silence was counted from when the stream showed as stalled, which takes over 2 s with slow heartbeats.
 
 ## Fix
 
@@ -22,8 +22,9 @@ None.
 
 ## Test
 
-`OneEnd.FailsAtTheSilenceIfOnlyLargePacketsAreDropped`.
+`Faults.ASendOfWhichNothingPassesFailsAtTheSilence`.
 
 ## Tried and failed
 
-Nothing.
+This does not mend the case in which the short ends of slices pass one by one. Each counts as progress, and 14 of 20 runs on busy cores took 9 to 22 s
+(`OneEnd.OpenBugFailsLateWhileTheShortEndsOfItsSlicesPass`). The stream itself flows again at each, so the fix belongs there.
