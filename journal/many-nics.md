@@ -55,7 +55,7 @@ With the default ARP, 30 faults of five kinds in a running job stalled it for 0.
 - [Last words](../docs/internals/groups.md#exiting) go over one TCP connection, which a dead NIC would lose. With several NICs, small operations wait for acknowledgements, which is one more crossing.
 - PyTorch's store and NCCL's bootstrap do not fail over.
 - After the loss of a NIC that carried nearly everything, the flow meets the slow one at its old rate unless rates are stated, and pauses until the controller
-  has come down. Scaling the rate by the share that is left should cure that, and was not tried.
+  has come down. With the present law, that pause lasts at most 70 ms in the simulator, at ratios of up to 100.
 - Beyond 16 pairs on one subnet, each NIC gets two partners. Paired by their places, five or eight NICs with one fast one carried 0.25 to 0.35 of their sum unless the fast ones met.
   Each end now lists its NICs by their stated rates, which needs no new field, and gives 0.98 in the simulator. NICs that state no rate are still paired by their places.
 - With no stated rates, eight simulated NICs of 25 Gbit/s carried only 0.57 of their sum from 30 to 60 ms after the start. With stated rates they carried 0.95.

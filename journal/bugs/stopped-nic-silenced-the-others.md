@@ -19,7 +19,7 @@ That also covers an endpoint without a list of NICs, whose routes lead through s
 
 ## Cost
 
-A descriptor for each interface of a port that has backed up. A process with none to spare keeps sharing the socket.
+A descriptor for each interface of a port that has backed up. Source ports take none once half of the process's limit is in use, and then keep sharing their socket.
 
 ## Test
 

@@ -23,6 +23,7 @@ struct Arrival {
   std::byte* place = nullptr;
   bool is_watched = false;  ///< See Reassembly::places_lines().
   uint64_t token = 0;       ///< A path probe's.
+  bool wants_large_echo = false;
 
   /// Decrypts a data packet into `place`, and returns whether it is genuine. A watched place is untouched otherwise.
   bool open(PacketKeys& keys) const;

@@ -36,15 +36,15 @@ std::optional<PortIndex> PortTable::spare_toward(const Address& peer) const {
   return is_needed ? std::optional(kSparePort) : std::nullopt;
 }
 
-int PortTable::bulk_share(uint32_t& counted_in) {
-  if (const Time now = clock_.now(); now >= census_ends_) {
-    bulk_flows_before_ = now - kCensusPeriod < census_ends_ ? bulk_flows_ : 0;
-    bulk_flows_ = 0;
-    census_ends_ = now + kCensusPeriod;
-    ++census_;
+int PortTable::Census::count(uint32_t& counted_in, Time now) {
+  if (now >= period_ends_) {
+    flows_before_ = now - kCensusPeriod < period_ends_ ? flows_ : 0;
+    flows_ = 0;
+    period_ends_ = now + kCensusPeriod;
+    ++period_;
   }
-  if (std::exchange(counted_in, census_) != census_) ++bulk_flows_;
-  return share_among(std::max(bulk_flows_, bulk_flows_before_));
+  if (std::exchange(counted_in, period_) != period_) ++flows_;
+  return std::max(flows_, flows_before_);
 }
 
 void PortTable::on_sent(PortIndex port) {

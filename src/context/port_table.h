@@ -27,7 +27,9 @@ class PortTable {
   int share() const { return share_among(flows_); }
   /// How many working ports a flow may spread its bulk data over. Only the flows that have lately asked this divide the
   /// budget, since the others use a port or two. `counted_in` is the flow's own, and begins at zero.
-  int bulk_share(uint32_t& counted_in);
+  int bulk_share(uint32_t& counted_in) { return share_among(bulk_flows_.count(counted_in, clock_.now())); }
+  /// The same for the ports that a flow may try while its peer is silent.
+  int search_share(uint32_t& counted_in) { return share_among(silent_flows_.count(counted_in, clock_.now())); }
   /// The generation changes whenever the index is given another UDP port.
   uint32_t generation(PortIndex port) const { return ports_[port].generation; }
   uint64_t replaced() const { return replaced_; }
@@ -54,6 +56,18 @@ class PortTable {
     Time last_reply = Time::min();
   };
 
+  /// Counts the flows that have asked in this period or the last.
+  class Census {
+   public:
+    int count(uint32_t& counted_in, Time now);
+
+   private:
+    uint32_t period_ = 0;
+    Time period_ends_ = Time::min();
+    int flows_ = 0;
+    int flows_before_ = 0;
+  };
+
   int share_among(int flows) const { return std::min(size(), std::max(kPairBudget / std::max(flows, 1), kMinPerFlow)); }
   void close(PortIndex port);
   void replace(PortIndex port, Time& last_done, Duration interval);
@@ -64,10 +78,8 @@ class PortTable {
   const int size_;
   std::vector<Port> ports_;
   int flows_ = 0;
-  uint32_t census_ = 0;  // This numbers the periods in which flows with bulk data are counted.
-  Time census_ends_ = Time::min();
-  int bulk_flows_ = 0;
-  int bulk_flows_before_ = 0;
+  Census bulk_flows_;
+  Census silent_flows_;
   uint64_t replaced_ = 0;
   Time last_replacement_ = Time::min();
   Time last_fresh_port_ = Time::min();

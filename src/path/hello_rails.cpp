@@ -24,12 +24,17 @@ bool contradicts(const AddressList& list, const NicAddress& claim) {
 std::vector<HelloRails::Greeting> HelloRails::next(const Address& dialled) {
   const auto& [introduced, listed, is_partial] = context_.peers.find(dialled);
   if (context_.nics.size() == 0 && introduced.empty() && listed.empty()) return {};
+  if (greetings_.size() == kMaxPlannedRails && turn_ >= kMaxPlannedRails) {
+    greetings_.clear();
+    turn_ = 0;
+    ++plan_turn_;
+  }
   if (std::exchange(generation_, context_.nics.generation()) != context_.nics.generation() || greetings_.empty()) {
     AddressList known = listed;
     std::ranges::copy_if(introduced, std::back_inserter(known),
                          [&](const NicAddress& each) { return !has_host(known, each.address); });
     greetings_.clear();
-    for (const PlannedRail& planned : plan_rails(context_.platform.network, dialled, std::move(known)))
+    for (const PlannedRail& planned : plan_rails(context_.platform.network, dialled, std::move(known), plan_turn_))
       greetings_.push_back({planned.rail, context_.handshake.fresh_nonce()});
   }
   std::vector<Greeting> some(std::min(kRailsPerAttempt, greetings_.size()));

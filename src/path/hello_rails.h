@@ -28,6 +28,7 @@ class HelloRails {
   std::vector<Greeting> greetings_;
   uint32_t generation_ = 0;
   size_t turn_ = 0;
+  size_t plan_turn_ = 0;
 };
 
 }  // namespace taketurns

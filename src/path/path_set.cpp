@@ -16,6 +16,8 @@ constexpr Duration kMaxProbeInterval = std::chrono::seconds(1);
 constexpr int kProbesBeforeReplacement = 7;
 // More ports than this hardly spread a flow any better.
 constexpr size_t kEnoughPorts = 16;
+// By this time a flow has tried all of a small share of the ports.
+constexpr Duration kSearchAfterSilence = std::chrono::milliseconds(50);
 // A busy peer often answers later than a round trip, but seldom this late.
 constexpr Duration kReplaceAfterSilence = std::chrono::milliseconds(250);
 constexpr double kMaxFailedProbes = 11;
@@ -154,7 +156,8 @@ bool PathSet::probe_is_due(PortIndex port) {
 std::optional<PortIndex> PathSet::for_path_probe_in_silence(Duration silence) {
   if (paths_.size() == 1) return std::nullopt;
   const size_t first = silence / std::chrono::seconds(1);
-  const size_t count = std::max<size_t>(ports_.share(), ports_in_use_);
+  const int share = silence >= kSearchAfterSilence ? ports_.search_share(searched_in_) : ports_.share();
+  const size_t count = std::max<size_t>(share, ports_in_use_);
   const auto port = static_cast<PortIndex>((first + ++round_robin_in_silence_ % count) % paths_.size());
   // The port that was answered last is kept, since the peer may only be paused.
   const bool is_kept = port == last_answered_ && path_at(port).timings_left > 0;

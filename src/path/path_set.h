@@ -117,6 +117,7 @@ class PathSet {
   size_t ports_in_use_ = 0;  // The flow uses ports below this index. It uses only one until it probes for more.
   int rails_ = 1;
   uint32_t counted_in_ = 0;  // See PortTable::bulk_share().
+  uint32_t searched_in_ = 0;
   Ring<PortIndex> recycled_;
   double mean_queue_ = 0;    // The mean queueing delay, in seconds.
   Duration max_shortest_{};  // No port with a detour has a higher `shortest`.

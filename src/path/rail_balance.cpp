@@ -144,7 +144,7 @@ double RailBalance::part_at_nics(RailIndex rail) const {
 }
 
 Duration RailBalance::mean_queue(RailIndex rail, Duration own) const {
-  double weights = std::max(loads_[rail].share, kMinShare);
+  double weights = std::max(rail < loads_.size() ? loads_[rail].share : 0, kMinShare);
   Seconds sum = weights * own;
   for (const RailIndex other : in_use_) {
     const Load& load = loads_[other];

@@ -68,8 +68,15 @@ class Planner {
     if (!is_reached) add(dialled, Reach::indirect);
   }
 
-  std::vector<PlannedRail> take() {
+  std::vector<PlannedRail> take(size_t turn) {
     std::ranges::stable_sort(plan_, std::greater(), &PlannedRail::reach);
+    const auto direct = static_cast<size_t>(std::ranges::count(plan_, Reach::direct, &PlannedRail::reach));
+    if (plan_.size() > kMaxPlannedRails && direct < kMaxPlannedRails) {
+      const std::span spares = std::span(plan_).subspan(direct);
+      std::rotate(spares.begin(),
+                  spares.begin() + static_cast<ptrdiff_t>(turn * (kMaxPlannedRails - direct) % spares.size()),
+                  spares.end());
+    }
     plan_.resize(std::min(plan_.size(), kMaxPlannedRails));
     return std::move(plan_);
   }
@@ -90,11 +97,11 @@ class Planner {
 
 }  // namespace
 
-std::vector<PlannedRail> plan_rails(Network& network, const Address& dialled, AddressList addresses) {
+std::vector<PlannedRail> plan_rails(Network& network, const Address& dialled, AddressList addresses, size_t turn) {
   Planner planner(network);
   planner.pair_with(group_by_nic(dialled, std::move(addresses)));
   planner.add_spares(dialled);
-  return planner.take();
+  return planner.take(turn);
 }
 
 std::vector<NamedRail> covering_rails(const Network& network, const std::vector<Rail>& rails) {

@@ -16,8 +16,9 @@ constexpr Duration kMaxUntriedInterval = 2s;
 constexpr int kMaxDoublings = 16;
 // Later probes of a silent rail go only with other packets, so an idle flow stays idle.
 constexpr Duration kEagerTime = 1s;
-// While no rail is answered, this many are probed in each round.
+// While no rail is answered, this many are probed in each round, or enough to try all in this many rounds.
 constexpr size_t kRailsPerSearch = 4;
+constexpr size_t kRoundsPerSearch = 6;
 constexpr Duration kMaxSearchInterval = 100ms;
 // Congestion seldom takes this many whole batches in a row from one rail.
 constexpr int kLostBatches = 3;
@@ -31,7 +32,7 @@ constexpr Duration kTimeToResolve = 3s;
 
 }  // namespace
 
-bool RailSet::Member::is_failing() const { return losses.rounds >= kFailingRounds; }
+bool RailSet::Member::is_failing() const { return std::max(losses.rounds, lost_echoes) >= kFailingRounds; }
 
 bool RailSet::Member::needs_full_probe() const { return is_failing() || lost_batches == kLostBatches; }
 
@@ -111,18 +112,25 @@ void RailSet::read_addresses() {
 // Planning asks the kernel about each pair, so a flow that needs only one rail never does it.
 void RailSet::plan_if_stale() {
   if (planned_for_ == context_.nics.generation()) return;
-  const std::vector<PlannedRail> plan = plan_rails(context_.platform.network, dialled_, addresses_);
+  const std::vector<PlannedRail> plan = plan_rails(context_.platform.network, dialled_, addresses_, plan_turn_);
   members_.reserve(std::max(members_.size(), plan.size()));
   for (Member& member : members_) {
     if (std::exchange(member.reach, Reach::none) == Reach::none)
       member.logs_from = context_.clock.now() + kTimeToResolve;
   }
+  // One that has never been answered gives up its place once it is no longer planned.
+  const auto is_free = [&](const Member& member) {
+    return !member.carrier && member.reach == Reach::none &&
+           std::ranges::none_of(plan, [&](const auto& each) { return each.rail.is(member.rail); });
+  };
   for (const auto& [rail, reach] : plan) {
     auto member = std::ranges::find_if(members_, [&rail = rail](const Member& each) { return each.rail.is(rail); });
-    if (member == members_.end() && members_.size() == kNoRail) continue;
-    if (member == members_.end())
-      member =
-          members_.insert(member, {.rail = rail, .rate = fastest_, .logs_from = context_.clock.now() + kTimeToResolve});
+    if (member == members_.end()) {
+      if (members_.size() >= kMaxPlannedRails) member = std::ranges::find_if(members_, is_free);
+      if (member == members_.end() && members_.size() == kNoRail) continue;
+      if (member == members_.end()) member = members_.insert(member, Member{});
+      *member = {.rail = rail, .rate = fastest_, .logs_from = context_.clock.now() + kTimeToResolve};
+    }
     member->reach = reach;
     if (member->state == State::working) member->rate = rate_of(context_, rail);
   }
@@ -208,11 +216,15 @@ Time RailSet::probe_due(const Member& member) const {
   return member.last_probe + std::min(timeout() * (1 << std::min(member.probes - 1, kMaxDoublings)), longest);
 }
 
+uint64_t RailSet::token_of(Member& member) {
+  if (member.token == 0) member.token = read_header<uint64_t>(context_.handshake.fresh_nonce()) | 1;
+  return member.token;
+}
+
 // Every second probe leaves from another port, since only one path of the rail may be dead.
 void RailSet::probe(RailIndex rail) {
   Member& member = members_[rail];
   const Time now = context_.clock.now();
-  if (member.token == 0) member.token = read_header<uint64_t>(context_.handshake.fresh_nonce()) | 1;
   member.unanswered_since = std::min(member.unanswered_since, now);
   member.missed += member.probes > 0 && last_answer_ > member.last_probe ? 1 : 0;
   const bool is_missed =
@@ -228,14 +240,38 @@ void RailSet::probe(RailIndex rail) {
   const int port = earlier % 2 == 1 ? (first_port_ + 1 + earlier / 2) % context_.ports.share()
                    : member.carrier ? member.carrier->ports.for_control()
                                     : first_port_;
-  owner_.send_path_probe({rail, static_cast<PortIndex>(port)}, member.token);
+  owner_.send_path_probe({rail, static_cast<PortIndex>(port)}, token_of(member));
 }
 
 // If an earlier one was lost, the rail may only have a lower MTU now.
 void RailSet::probe_in_full(PathId path) {
   Member& member = members_[path.rail];
   if (member.full_probes++ > 0) member.carrier->mtu.confirm(path.port);
-  owner_.send_full_probe(path, member.full_token());
+  owner_.send_padded_probes(path, member.full_token(), mtu(path.rail).current(), 1);
+  mtu(path.rail).on_sent();
+}
+
+// Nothing acknowledges a reply, and small ones would keep a rail in use that drops all those with streams' frames.
+void RailSet::test_replies(RailIndex rail) {
+  Member& member = members_[rail];
+  const PathId path{rail, ports(rail).for_control()};
+  member.awaits_large_echo = true;
+  const uint64_t token = token_of(member);
+  owner_.send_padded_probes(path, member.full_token(), Bytes(kMaxControlPacket + network_overhead(member.rail)), 1);
+  owner_.send_path_probe(path, token);
+}
+
+void RailSet::on_tested(RailIndex rail, bool is_large) {
+  Member& member = members_[rail];
+  const bool was_awaited = std::exchange(member.awaits_large_echo, false);
+  if (is_large) member.lost_echoes = 0;
+  if (is_large || !was_awaited) return;
+  ++member.lost_echoes < kFailingRounds ? test_replies(rail) : on_failure(member);
+}
+
+void RailSet::on_failure(Member& member) {
+  member.last_failure = context_.clock.now();
+  review_.set_now();
 }
 
 void RailSet::explore_rails(bool has_bulk) {
@@ -269,7 +305,7 @@ bool RailSet::leave_failing_rails() {
   const auto is_failing = [this](RailIndex rail) { return members_[rail].is_failing(); };
   if (std::ranges::all_of(in_use_, is_failing)) {
     const Time long_ago = context_.clock.now() - kEagerTime;
-    return std::ranges::all_of(in_use_, [&](RailIndex rail) { return members_[rail].losses.round_began < long_ago; });
+    return std::ranges::all_of(in_use_, [&](RailIndex rail) { return members_[rail].last_failure < long_ago; });
   }
   const bool moves_control = is_failing(control_);
   for (Member& member : members_) {
@@ -283,7 +319,7 @@ bool RailSet::leave_failing_rails() {
 void RailSet::review() {
   const Time now = context_.clock.now();
   const Duration patience = timeout();
-  Time silent_since = leave_failing_rails() ? kNever : members_[control_].failing_since;
+  Time silent_since = leave_failing_rails() ? kNever : now - kMaxSearchInterval;
   for (size_t index = 0; index < members_.size(); ++index) {
     Member& member = members_[index];
     const Time since = member.unanswered_since;
@@ -313,10 +349,16 @@ void RailSet::review() {
 void RailSet::search(Duration silence) {
   const Time now = context_.clock.now();
   if (now >= next_search_) {
-    plan_if_stale();
     if (now > next_search_ + kMaxSearchInterval) search_turn_ = 0;
+    if (members_.size() >= kMaxPlannedRails && search_turn_ >= members_.size()) {
+      search_turn_ = 0;
+      ++plan_turn_;
+      planned_for_.reset();
+    }
+    plan_if_stale();
+    const size_t most = std::max(kRailsPerSearch, members_.size() / kRoundsPerSearch);
     next_search_ = now + std::min(std::max(silence / 4, timeout()), kMaxSearchInterval);
-    for (size_t left = members_.size(), probed = 0; left > 0 && probed < kRailsPerSearch; --left) {
+    for (size_t left = members_.size(), probed = 0; left > 0 && probed < most; --left) {
       const auto rail = static_cast<RailIndex>(search_turn_++ % members_.size());
       const Member& member = members_[rail];
       if ((member.reach == Reach::none && member.state != State::working) || member.last_probe >= now) continue;
@@ -336,13 +378,15 @@ void RailSet::on_sent(PathId path, Bytes size, Time sent) {
   review_.set_by(sent + timeout());
 }
 
-void RailSet::on_reply(const Rail& from, PortIndex port) {
+void RailSet::on_reply(const Rail& from, PortIndex port, PacketNumber number) {
   replied_ = {members_.size() == 1 ? RailIndex{0} : kNoRail, port};
   for (size_t index = 0; members_.size() > 1 && index < in_use_.size(); ++index) {
     const Rail& rail = members_[in_use_[index]].rail;
     if (rail.host == from.host && (rail.nic == from.nic || rail.nic == kAnyNic)) replied_.rail = in_use_[index];
   }
   if (replied_.rail != kNoRail) ports(replied_.rail).on_reply(port);
+  if (!lost_replies_.on_reply(number, context_.clock.now()) || !is_plural_) return;
+  for (const RailIndex rail : in_use_) test_replies(rail);
 }
 
 void RailSet::on_echo(uint64_t token) {
@@ -351,7 +395,7 @@ void RailSet::on_echo(uint64_t token) {
   });
   if (member == members_.end()) return;
   replied_.rail = static_cast<RailIndex>(member - members_.begin());
-  if (member->state == State::working) return;
+  if (member->state == State::working) return on_tested(replied_.rail, token == member->full_token());
   const Time overdue = context_.clock.now() - timeout();
   const auto is_overdue = [&](RailIndex rail) { return members_[rail].unanswered_since <= overdue; };
   const auto is_useless = [&](RailIndex rail) { return is_overdue(rail) || members_[rail].is_failing(); };
@@ -359,6 +403,7 @@ void RailSet::on_echo(uint64_t token) {
   if (is_spare && !std::ranges::all_of(in_use_, is_useless)) return;
   if (token == member->full_token()) {
     member->losses = {};
+    member->lost_echoes = 0;
   } else if (member->needs_full_probe() && !std::ranges::all_of(in_use_, is_overdue)) {
     // A rail that passes only small packets is better than none. Otherwise this echo does not count as an answer.
     return probe_in_full({std::exchange(replied_.rail, kNoRail), replied_.port});
@@ -424,8 +469,7 @@ void RailSet::on_settled(const SentPacket& packet, bool has_arrived) {
     return member.losses.end_if_matched(Bytes(packet.datagram_size) < mtu ? packet.datagram_size : UINT32_MAX);
   if (member.state != State::working || last_answer_ <= packet.sent || Bytes(packet.datagram_size) > mtu) return;
   const int rounds = member.losses.add(packet.datagram_size, packet.sent, context_.clock.now());
-  if (rounds == kFailingRounds) member.failing_since = context_.clock.now();
-  if (rounds >= kFailingRounds) review_.set_now();
+  if (rounds >= kFailingRounds) on_failure(member);
 }
 
 bool RailSet::on_lost(const SentPacket& packet) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "path/lost_replies.h"
 #include "path/mtu_discovery.h"
 #include "path/path_set.h"
 #include "path/rail_balance.h"
@@ -27,8 +28,8 @@ class RailSet {
     virtual ~Owner() = default;
     /// Sends a PathProbe, which asks for an echo unless `token` is zero.
     virtual void send_path_probe(PathId path, uint64_t token) = 0;
-    /// The same, padded to the rail's MTU.
-    virtual void send_full_probe(PathId path, uint64_t token) = 0;
+    /// The same, as `count` IP packets of `size`. Their echoes are as large as a reply can be.
+    virtual void send_padded_probes(PathId path, uint64_t token, Bytes size, int count) = 0;
     /// As in MtuDiscovery::Prober.
     virtual PacketNumber send_size_probe(PathId path, Bytes size, int count) = 0;
     virtual Duration reply_time() const = 0;
@@ -88,8 +89,8 @@ class RailSet {
   std::vector<Rail> validate();
   void on_sent(PathId path, Bytes size, Time sent);
   void on_bulk_sent(RailIndex rail, Bytes size) { balance_.on_sent(rail, size); }
-  /// The next three are about the frames of this reply.
-  void on_reply(const Rail& from, PortIndex port);
+  /// The next three are about this reply.
+  void on_reply(const Rail& from, PortIndex port, PacketNumber number);
   void on_echo(uint64_t token);
   void on_ack(const Ack& ack);
   /// As PathSet::on_timing().
@@ -121,7 +122,7 @@ class RailSet {
   };
 
   struct Member {
-    /// Whether it keeps losing all packets of some size, although the peer answers.
+    /// Whether it keeps losing all packets of some size in either direction, although the peer answers.
     bool is_failing() const;
     bool needs_full_probe() const;
     uint64_t full_token() const { return token ^ 2; }
@@ -139,7 +140,9 @@ class RailSet {
     int lost_batches = 0;  // In a row.
     int full_probes = 0;   // Since it was set aside.
     LossRun losses;
-    Time failing_since;
+    Time last_failure = Time::min();
+    int lost_echoes = 0;  // Large ones in a row, each of which a small one followed.
+    bool awaits_large_echo = false;
     Time last_settled = Time::min();  // When the latest batch that has arrived or is lost was sent.
     Time last_arrived = Time::min();
     Time last_lost = Time::min();
@@ -154,8 +157,12 @@ class RailSet {
   void take_up(RailIndex rail, PortIndex port);
   void set_aside(Member& member);
   void explore_rails(bool has_bulk);
+  uint64_t token_of(Member& member);
   void probe(RailIndex rail);
   void probe_in_full(PathId path);
+  void test_replies(RailIndex rail);
+  void on_tested(RailIndex rail, bool is_large);
+  void on_failure(Member& member);
   bool leave_failing_rails();
   void review();
   void search(Duration silence);
@@ -172,6 +179,7 @@ class RailSet {
   std::vector<Member> members_;  // A rail keeps its index for as long as the session lasts.
   std::vector<RailIndex> in_use_{0};
   RailBalance balance_;
+  LostReplies lost_replies_;
   NicSet nics_;
   Rate rate_;
   Rate fastest_;
@@ -183,6 +191,7 @@ class RailSet {
   Time last_answer_;
   Time next_exploration_ = Time::min();
   Time next_search_ = Time::min();
+  size_t plan_turn_ = 0;
   size_t search_turn_ = 0;
   size_t probe_turn_ = 0;
   Timer review_;

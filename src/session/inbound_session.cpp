@@ -17,6 +17,11 @@ constexpr Duration kAddressInterval = 1s;
 constexpr Duration kFirstGrantInterval = 4ms;
 constexpr Duration kMaxGrantInterval = 100ms;
 
+void fill(FrameWriter& frames) {
+  constexpr size_t kLongestPadding = sizeof(FrameBuffer) - 3;  // Its type and length take the rest.
+  frames.add(Padding{kLongestPadding - std::min(frames.bytes().size(), kLongestPadding)});
+}
+
 Window window_of(Bytes share) {
   if (share == Bytes()) return {};
   return {static_cast<uint32_t>(std::clamp<int64_t>(share.count() / Window::kUnit, 1, UINT32_MAX))};
@@ -117,9 +122,11 @@ bool InboundSession::on_request(const Rail& from, PacketNumber number, ByteSpan 
   if (!openings_.empty()) waiting_requests_.push_back(number);
   const uint64_t token = is_path_probe ? std::get<PathProbe>(frame).token : 0;
   has_rails_ |= token != 0;
-  acknowledge_in_order(
-      from, arrived,
-      {.number = number, .kind = is_path_probe ? Arrival::Kind::path_probe : Arrival::Kind::request, .token = token});
+  acknowledge_in_order(from, arrived,
+                       {.number = number,
+                        .kind = is_path_probe ? Arrival::Kind::path_probe : Arrival::Kind::request,
+                        .token = token,
+                        .wants_large_echo = token != 0 && packet.size() >= kMaxControlPacket});
   for (; has_frame && !is_path_probe; has_frame = read_tlv(input, frame)) on_frame(frame);
   return true;
 }
@@ -196,6 +203,7 @@ void InboundSession::acknowledge(const Rail& from, Time arrived, const Arrival& 
     FrameWriter reply;
     if (packet.token != 0) reply.add(PathEcho{packet.token});
     reply.add(acks_.add_path_probe(packet.number, arrived, context_.clock.now()));
+    if (packet.wants_large_echo) fill(reply);
     return transmit(reply.bytes(), from);
   }
   note_arrival(from, packet.number);

@@ -74,7 +74,7 @@ std::optional<ByteSpan> OutboundSession::open_reply(const Rail& from, PortIndex 
   wraps_tried_ = 0;
   replies_.add(number);
   latest_reply_ = number;
-  rails_.on_reply(from, port);
+  rails_.on_reply(from, port, number);
   return frames;
 }
 
@@ -225,12 +225,6 @@ void OutboundSession::send_padded_probes(PathId path, uint64_t token, Bytes size
   const std::vector<std::byte> padding(rest.size() - kRoomForHeader);
   Encoder{rest}(uint64_t{Padding::kType}, ByteSpan(padding));
   transmit_frames(path, frames, true, count);
-}
-
-void OutboundSession::send_full_probe(PathId path, uint64_t token) {
-  MtuDiscovery& mtu = rails_.mtu(path.rail);
-  send_padded_probes(path, token, mtu.current(), 1);
-  mtu.on_sent();
 }
 
 PacketNumber OutboundSession::send_size_probe(PathId path, Bytes size, int count) {

@@ -70,7 +70,7 @@ class OutboundSession final : public FlowSession,
   void on_frames_settled(const SentPacket& packet, bool has_arrived) override;
   PacketNumber send_size_probe(PathId path, Bytes size, int count) override;
   void send_path_probe(PathId path, uint64_t token) override;
-  void send_full_probe(PathId path, uint64_t token) override;
+  void send_padded_probes(PathId path, uint64_t token, Bytes size, int count) override;
   void on_nic_rate(Rate rate) override { control_.set_nic_rate(rate); }
   void on_control_moved(Time since) override;
   Duration patience_for(const SentPacket& packet) const override { return rails_.patience_for(packet); }
@@ -84,7 +84,6 @@ class OutboundSession final : public FlowSession,
   /// run.
   void on_queue_changed(std::optional<Binding> stream);
   void detect_losses();
-  void send_padded_probes(PathId path, uint64_t token, Bytes size, int count);
   void request_from(PathId path, ByteSpan frames);
   Time transmit_frames(PathId path, ByteSpan frames, bool is_path_probe, int copies = 1);
   void probe_paths_if_due(RailIndex rail, bool has_much);

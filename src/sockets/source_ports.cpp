@@ -1,7 +1,5 @@
 #include "sockets/source_ports.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -12,13 +10,6 @@ constexpr Duration kReopenDelay = std::chrono::seconds(1);
 constexpr int kDataReadsInARow = 8;
 // Replies come first. But after this many in a row, the listening socket has as many reads.
 constexpr int kRepliesInARow = 64;
-
-// Extra ports are optional, so they leave half of the descriptor limit to the application. Linux always returns the
-// lowest free descriptor, so its number shows how many are in use.
-bool is_spare(int descriptor) {
-  rlimit limit{};
-  return getrlimit(RLIMIT_NOFILE, &limit) != 0 || static_cast<rlim_t>(descriptor) < limit.rlim_cur / 2;
-}
 
 int size_of(const PortRange& range) { return range.last - range.first + 1; }
 
@@ -70,14 +61,14 @@ std::unique_ptr<UdpSocket> SourcePorts::open_other(const Address& local, uint16_
   UdpSocket::Options options =
       options_with(has_range ? PortRange{first_source_port(range_), range_.last} : PortRange{});
   options.remember_reply_sources = false;
+  options.is_optional = true;
   for (int tries = 1; tries <= kTries; ++tries) {
     auto socket = std::make_unique<UdpSocket>(local, options);
-    if (!is_spare(socket->descriptor())) break;
     const uint16_t number = socket->address().port;
     if (local.port != 0) return socket;
     if (has_range ? number != avoided || tries == kTries : number != avoided && number % 3 != 0) return socket;
   }
-  throw Error(ErrorCode::system, "few descriptors or ports are left");
+  throw Error(ErrorCode::system, "few ports are left");
 }
 
 PortIndex SourcePorts::twin_at(const Address& source) {

@@ -6,6 +6,7 @@
 #include <linux/sockios.h>
 #include <netinet/udp.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <climits>
@@ -26,6 +27,12 @@ constexpr size_t kMaxOutlets = 4 * kMaxNics;
 // owner. Linux never uses such an address as a source.
 Address unused_group(bool is_ipv4, uint16_t port) {
   return is_ipv4 ? Address::ipv4(INADDR_UNSPEC_GROUP, port) : Address{{0xff, 0x0e}, port};
+}
+
+// Linux always returns the lowest free descriptor, so its number shows how many are in use.
+bool is_spare(int descriptor) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) != 0 || static_cast<rlim_t>(descriptor) < limit.rlim_cur / 2;
 }
 
 bool set_option(const Descriptor& socket, int level, int option, int value) {
@@ -55,6 +62,7 @@ UdpSocket::UdpSocket(const Address& listen, Options options) : options_(std::mov
     socket_ = open_socket(AF_INET, options_.is_private);
   }
   if (!socket_) throw errno_error("cannot open a UDP socket");
+  if (options_.is_optional && !is_spare(socket_.get())) throw Error(ErrorCode::system, "few descriptors are left");
 
   const int buffer = static_cast<int>(std::min<int64_t>(options_.buffer.count(), INT_MAX / 2));
   if (!set_option(socket_, SOL_SOCKET, SO_RCVBUFFORCE, buffer)) set_option(socket_, SOL_SOCKET, SO_RCVBUF, buffer);
@@ -164,6 +172,8 @@ double UdpSocket::send_buffer_use(Time now) {
 
 std::shared_ptr<UdpSocket> UdpSocket::outlet(uint32_t interface, bool is_ipv4) {
   if (const auto known = outlets_.find({interface, is_ipv4}); known != outlets_.end()) return known->second;
+  const Time now = std::chrono::steady_clock::now();
+  if (now < open_outlets_again_) return nullptr;
   if (outlets_.size() == kMaxOutlets) outlets_.clear();
   std::shared_ptr<UdpSocket> opened;
   set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
@@ -174,6 +184,7 @@ std::shared_ptr<UdpSocket> UdpSocket::outlet(uint32_t interface, bool is_ipv4) {
     outlets_[{interface, is_ipv4}] = opened;
   });
   set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 0);
+  if (!opened) open_outlets_again_ = now + kBacklogTime;
   return opened;
 }
 

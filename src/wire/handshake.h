@@ -28,7 +28,9 @@ struct HandshakeHeader {
   HandshakeHeader as_version_probe() const {
     return {kind, kFirstWireVersion, initiator_session, 0, initiator_nonce, initiator_nonce};
   }
-  bool is_version_probe() const { return version == kFirstWireVersion && replaces == initiator_nonce; }
+  bool is_version_probe() const {
+    return version == kFirstWireVersion && replaces != Nonce{} && replaces == initiator_nonce;
+  }
 };
 
 struct HandshakePacket {

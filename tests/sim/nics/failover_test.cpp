@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "nics/nic_rig.h"
+#include "path/rail_balance.h"
+#include "support/known_fault.h"
 #include "wire/address_list.h"
 #include "wire/packet.h"
 
@@ -206,6 +208,68 @@ TEST_P(NarrowNic, DoesNotSilenceTheHeartbeatsOfManyStreams) {
 
 INSTANTIATE_TEST_SUITE_P(Nics, NarrowNic,
                          testing::Combine(testing::Bool(), testing::Values(450, 3000, 10'000), testing::Bool()));
+
+TEST_F(TwoHosts, LeaveANicThatDropsOnlyLargeReplies) {
+  for (const Duration interval : {Duration{}, Duration{1h}}) {
+    Node& from = rig.add_node(NicRig::rails(2));
+    Node& to = rig.add_node(NicRig::rails(2));
+    rig.transfer(from, to, {}, interval);
+    std::vector<SendStream*> senders(60);
+    for (SendStream*& sender : senders) sender = rig.transfer(from, to, {}, 1h).sender;
+    for (const size_t limit : {80, 400}) {
+      for (const sim::HostId nic : to.nics) {
+        rig.run_for(1s);
+        rig.filter = [=](const sim::Datagram& packet) { return packet.from != nic || packet.bytes.size() <= limit; };
+        for (const Time end = rig.now() + 3s; rig.now() < end; rig.run_for(100ms))
+          ASSERT_EQ(std::ranges::count(senders, StreamState::flowing, &Stream::state), senders.size()) << limit;
+        rig.filter = nullptr;
+      }
+    }
+    from.host.kill();
+  }
+}
+
+TEST_F(TwoHosts, WithSixteenNicsFindTheOnlyPairThatWorks) {
+  for (const NicIndex spared : {1, 8, 12}) {
+    Node& from = rig.add_node(NicRig::Nics(16));
+    Node& to = rig.add_node(NicRig::Nics(16));
+    NicRig::Transfer& transfer = rig.transfer(from, to, {}, 30ms);
+    rig.run_for(500ms);
+    for (NicIndex nic = 0; nic < 16; ++nic) {
+      if (nic != 2) rig.set(from, nic, Fault::drops_all);
+      if (nic != spared) rig.set(to, nic, Fault::drops_all);
+    }
+    EXPECT_LT(rig.stall_of(transfer, 5s), 3s);
+    rig.restart(to);
+    const NicRig::Transfer& next = rig.transfer(from, to, {}, 30ms);
+    rig.run_for(20s);
+    EXPECT_GT(next.received, Bytes());
+  }
+}
+
+TEST_F(TwoHosts, OfVeryUnlikeNicsHardlyPauseWhenTheFastOneFails) {
+  const NicRig::Nics nics{{40, 0}, {1, 1}};
+  Node& from = rig.add_node(nics, false);
+  NicRig::Transfer& transfer = rig.transfer(from, rig.add_node(nics, false));
+  rig.run_for(1s);
+  rig.set(from, 0, Fault::drops_all);
+  EXPECT_LT(rig.stall_of(transfer, 1s), kLongestStall);
+}
+
+TEST_F(TwoHosts, OpenBugNicsThatEachWorkInOneDirectionCarryNothing) {
+  Node& from = rig.add_node(NicRig::Nics(2));
+  NicRig::Transfer& transfer = rig.transfer(from, rig.add_node(NicRig::Nics(2)));
+  rig.run_for(300ms);
+  rig.set(from, 0, Fault::drops_sent);
+  rig.set(from, 1, Fault::drops_received);
+  expect_known_fault(rig.stall_of(transfer, 2s) >= kLongestStall, "the flow stalls");
+}
+
+// A session's first timing may be that of a probe on such a rail.
+TEST(RailBalance, HasAMeanQueueForARailThatWasNeverUsed) {
+  RailBalance balance;
+  EXPECT_EQ(balance.mean_queue(3, 1s), 1s);
+}
 
 TEST_F(TwoHosts, CallANicSilentWhileItPassesNoFullPackets) {
   Node& from = rig.add_node(NicRig::rails(2));

@@ -1,4 +1,5 @@
 #include "protocol/two_machines.h"
+#include "support/known_fault.h"
 #include "wire/packet.h"
 
 namespace taketurns {
@@ -94,6 +95,36 @@ TEST(SlowPolicer, IsNotUsedUpByProbes) {
     EXPECT_EQ(sink.messages.size(), 1) << rate.bytes_per_second();
   }
 }
+
+class LimitOnPackets : public testing::TestWithParam<int> {};
+
+TEST_P(LimitOnPackets, IsNotUsedUpByProbes) {
+  const int per_second = GetParam();
+  const std::vector<std::byte> burst = random_bytes(2 * per_second * 1400);
+  TwoMachines pair;
+  int data = 0;
+  int others = 0;
+  pair.bed.filter = [&, tokens = per_second / 10.0, last = pair.bed.now()](const sim::Datagram& packet) mutable {
+    if (packet.to != pair.b.host.id()) return true;
+    const Duration passed = pair.bed.now() - std::exchange(last, pair.bed.now());
+    tokens = std::min(per_second / 10.0, tokens + per_second * to_seconds(passed));
+    if (tokens < 1) return false;
+    --tokens;
+    ++(kind::is_data(static_cast<uint8_t>(packet.bytes[0])) ? data : others);
+    return true;
+  };
+  const Sink& sink = pair.b.open_sink();
+  SendStream& sender = pair.a.open_sender(pair.b);
+  Duration longest{};
+  for (size_t sent = 0; sent < 5 && longest < 3s; ++sent) {
+    sender.send({burst});
+    longest = std::max(longest, pair.bed.run_until([&] { return sink.messages.size() > sent; }));
+    pair.bed.run_for(100ms);
+  }
+  expect_known_fault(longest >= 3s, std::to_string(others) + " other packets passed beside " + std::to_string(data));
+}
+
+INSTANTIATE_TEST_SUITE_P(PerSecond, LimitOnPackets, testing::Values(200, 500, 1000));
 
 TEST(SlowPolicer, IsNotSuspectedAfterACut) {
   const auto time_to_cross_a_narrow_route = [](Duration cut) {

@@ -3,6 +3,7 @@
 
 #include "context/port_table.h"
 #include "protocol/spine_rig.h"
+#include "support/known_fault.h"
 #include "wire/packet.h"
 
 namespace taketurns {
@@ -189,6 +190,35 @@ TEST(Ports, ForManyPeersStayWithinTheBudget) {
   for (const SpineRig::Link& link : links) EXPECT_EQ(link.received, 1);
   EXPECT_GT(pairs.size(), PortTable::kPairBudget / 2);
   EXPECT_LE(pairs.size(), PortTable::kPairBudget + kPeers);
+}
+
+TEST(Ports, OfOneAmongHundredsOfFlowsAreSoonFoundWhenItsShareDies) {
+  SpineRig rig({Spine()});
+  SpineRig::Process& hub = rig.add_process();
+  const SpineRig::Link link = rig.connect(hub, rig.add_process());
+  for (int peer = 0; peer < 300; ++peer) rig.connect(hub, rig.add_process());
+  rig.deliver(link, 1, 100);
+  std::set<uint16_t> dead;
+  rig.filter = [&](const sim::Datagram& packet) {
+    if (packet.to == 1 && dead.size() < 6) dead.insert(packet.from_port);
+    return packet.to != 1 || !dead.contains(packet.from_port);
+  };
+  EXPECT_LT(rig.deliver(link, 1, 100), 250ms);
+}
+
+TEST(Ports, OpenBugFewAreReplacedSlowlyAfterALongCut) {
+  SpineRig rig({Spine()});
+  const SpineRig::Link link = rig.connect_new_pair(2);
+  rig.deliver(link, 1);
+  rig.filter = [](const sim::Datagram&) { return false; };
+  SpineRig::queue(link, 1, 100);
+  rig.run_for(10s);
+  rig.filter = [dead = std::set<uint16_t>()](const sim::Datagram& packet) mutable {
+    if (packet.from == 0 && dead.size() < 6) dead.insert(packet.from_port);
+    return packet.from != 0 || !dead.contains(packet.from_port);
+  };
+  const Duration stall = rig.deliver(link, 1, 100);
+  expect_known_fault(stall > 250ms, "data moves after " + to_string(stall));
 }
 
 // As when a NAT still leads every port that it has seen to the peer's old place.

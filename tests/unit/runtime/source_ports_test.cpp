@@ -85,6 +85,21 @@ TEST(SourcePorts, LeaveHalfOfTheDescriptors) {
   EXPECT_THAT(count, testing::AllOf(testing::Gt(1), testing::Le(8)));
 }
 
+TEST(SourcePorts, TakeScarceDescriptorsOnlyForTheListeningPortsOutlets) {
+  SourcePorts ports(loopback(), {});
+  UdpSocket& other = *ports.find(1);
+  rlimit before{};
+  getrlimit(RLIMIT_NOFILE, &before);
+  const int lowest_free = Descriptor(dup(other.descriptor())).get();
+  const rlimit few{static_cast<rlim_t>(2 * lowest_free), before.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  const bool has_other = other.outlet(1, true) != nullptr;
+  const bool has_listening = ports.listening().outlet(1, true) != nullptr;
+  setrlimit(RLIMIT_NOFILE, &before);
+  EXPECT_FALSE(has_other);
+  EXPECT_TRUE(has_listening);
+}
+
 TEST(SourcePorts, AClosedPortComesBackWithAnotherNumber) {
   alone([] {
     SourcePorts ports(loopback(), {7000, 7099});
