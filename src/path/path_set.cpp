@@ -186,8 +186,11 @@ void PathSet::on_received(const SentPacket& packets) {
   if (path.losses.rounds == 0) path.lossy_until = Time::min();
 }
 
-// A loss says nothing of its path unless the peer has answered since.
 void PathSet::on_lost(const SentPacket& packet) {
+  // A full buffer's delay is as steady as a longer path's, so a port is not compared with timings from before a loss.
+  shared_queue_ = {};
+  for (Path& each : paths_) each.steady_probes = 0;
+  // A loss says nothing of its path unless the peer has answered since.
   if (last_answered_at_ <= packet.sent) return;
   Path& path = path_at(packet.port);
   const int excess = path.losses.add(packet.datagram_size, packet.sent, clock_.now()) - kLossyRounds;
