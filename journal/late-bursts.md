@@ -36,11 +36,13 @@ The rises in late bursts are smaller than one seed's share of them. Chains that 
 
 ## Next steps
 
+[A later search](searching-the-law.md) tried the first four, and found that the clusters below had not become worse.
+
 1. **Rates that are too low.** A flow that has never had the link takes its bursts for long ones, and goes on losing. Nothing was tried.
 2. **Relaunches and overloads** still flood the link. [The attempts](bugs/short-queues-were-taken-for-tcp.md#tried-and-failed) name a lead.
 3. **A job that gains nothing from waiting should stop.** That would mend longvs, longlate and the overlapping styles of training.
 4. **[Wide rings](bugs/wide-rings-rest-on-their-floors.md).** The few flows that crawl through their last tenth on hashed spines were not traced.
 5. **[Long bursts on a long route](bugs/long-bursts-floor-outbid-others.md#tried-and-failed)** outbid a short route.
-6. **Not begun:** [two-way-queues.patch](alternatives/two-way-queues.patch), `sharing/large-incast-misses-the-bound`, policers, longer routes, queues that TCP shares, promise 4 on real sockets, and the whole cluster under this law and under `fair`.
+6. **Not begun:** policers, longer routes, queues that TCP shares, promise 4 on real sockets, and the whole cluster under this law and under `fair`.
 
 `bench/clusters 1000-1006` gained nothing: 83 of 2,659 bursts are late, against 73 before, and 19 against 15 under `fair`. Cluster 1006 has 62 of them.

@@ -27,8 +27,7 @@ The law now has the second row. That opening for every flow broke three tests of
 | After both buffers were nearly full at once | A third of the simulated bursts are late. |
 | **After acks have waited in a long queue** | Twelve real rounds had 0 to 4 of 20 late, by up to 3.8 times the equal-share time. The script passes. |
 
-**[That patch](alternatives/two-way-queues.patch) is not applied, so the fault is open.** Those rounds ran on a late draft of the law, and the whole virtual suite has not run with it.
-Four real DDP jobs took 53.8 and 56.3 s with it, against 47.9 to 56.4 without, so time that on an idle machine first.
+[The law took the last form later](bugs/two-way-traffic-floods-and-swings.md). Four real DDP jobs took 53.8 and 56.3 s with it, against 47.9 to 56.4 without.
 
 ## The all-to-all
 

@@ -25,7 +25,7 @@ On real sockets, none of 17 or 18 small sums is now late.
 The first bytes of the large sum have that floor too. A worker that receives data without a pause never holds back an early bucket.
 
 **The first small collective of a size is still late** if it is queued in steps, and so is one that comes only once in over 15 runs. The collectives know each call's size, so the exact cure is to tell it to the tracker.
-In the simulator, about one later sum in a thousand is a few percent over the bound.
+A few later sums in a thousand were late for [another reason](two-way-traffic-floods-and-swings.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Unequal shares that remain
 
-These are open.
+These are open, except that [the first is mostly mended](two-way-traffic-floods-and-swings.md).
 
 ## Ranks behind one NIC
 

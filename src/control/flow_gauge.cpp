@@ -38,6 +38,8 @@ constexpr Seconds kRoomyBuffer = 110us;
 constexpr Seconds kGrainOfInterrupts = 35us;
 // In batches. It is less than a half, since `trailing` has allowed for some of it.
 constexpr double kLeastSplitWait = 0.25;
+// A queue on the way back is followed this many times faster than the rest of the round trip.
+constexpr double kGainOfWayBack = 3;
 // This outlasts the sending of a usual iteration, in which the flows of a collective end one by one.
 constexpr Seconds kBusyFlowsMemory = 1s;
 
@@ -106,9 +108,17 @@ void FlowGauge::on_sample(const FlowSample& flow, bool is_disturbed, bool is_bid
   if (lasting_queue > params_.knee * buffer()) buffer_.on_held_back(elapsed_);
   buffer_.on_queue(lasting_queue, trips_, is_fast());
 
-  const Seconds rest = trip - queue_;
+  follow_rest(path, trip - queue_);
+}
+
+// A window that lags behind the queue on the way back makes the queues of both directions swing against each other.
+// On a long path, that queue is too small a part of the window to do so.
+void FlowGauge::follow_rest(const PathEstimate& path, Seconds rest) {
+  const bool acks_wait = path.both_ways - path.queueing > params_.level + most_noise_;
+  const bool acks_have_waited = rest_ > 2 * std::max<Seconds>(path.min_round_trip, least_rest()) + params_.level;
+  const double gain = std::min(1.0, (!is_long_ && (acks_wait || acks_have_waited) ? kGainOfWayBack : 1) * trips_);
   rest_ = std::exchange(is_resuming_, false) ? std::max(rest_, rest)
-                                             : rest_ + trips_ * (std::clamp(rest, kMinTime, 2 * rest_) - rest_);
+                                             : rest_ + gain * (std::clamp(rest, kMinTime, 2 * rest_) - rest_);
   rest_ = std::max(rest_, least_rest());
 }
 

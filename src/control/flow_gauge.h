@@ -78,6 +78,7 @@ class FlowGauge {
   Seconds path_noise(const PathEstimate& path) const;
   Seconds fast_noise() const;
   void count_busy_flows(int count);
+  void follow_rest(const PathEstimate& path, Seconds rest);
   void follow_noise(const FlowSample& flow);
   Seconds wait_without_queue(const FlowSample& flow) const;
   Seconds link_time(const PathEstimate& path, Bytes size) const;

@@ -8,9 +8,13 @@ namespace {
 // This bounds how many drains it takes to forget a competitor that has gone.
 constexpr double kMaxEvidence = 3;
 constexpr double kPeriodsToFade = 2;
+// Flows that start together overflow any buffer, until they have drained it about this often.
+constexpr int kDrainsOfStart = 3;
 constexpr double kCrowdingGain = 0.22;  // The weight of each drain.
 
 }  // namespace
+
+void Suspicion::on_drain() { drains_ = std::min(drains_ + 1, kDrainsOfStart); }
 
 // In a crowd, bursts that begin just then spoil a drain now and then, and seldom several in a row.
 void Suspicion::on_held(double weight) {
@@ -26,7 +30,8 @@ void Suspicion::on_emptied(bool is_shared) {
 
 void Suspicion::on_overflow(double levels) {
   if (is_strong()) return;
-  const double evidence = params_.overflow_evidence * std::max(1.0, levels / params_.crowd_queue);
+  const double times = drains_ < kDrainsOfStart ? 1 : std::max(1.0, levels / params_.crowd_queue);
+  const double evidence = params_.overflow_evidence * times;
   evidence_ += std::min(evidence, params_.held_evidence) / (1 + params_.overflow_trust * crowding_);
 }
 

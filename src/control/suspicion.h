@@ -23,6 +23,8 @@ class Suspicion {
   /// From 0 to 1: how often other Taketurns flows have lately emptied the queue.
   double crowding() const { return crowding_; }
 
+  /// For each drain, whatever its outcome.
+  void on_drain();
   /// `weight` is 1 if no other sender gave way in the drain.
   void on_held(double weight);
   /// `is_shared` says that other flows had most of the link, so it was they who emptied the queue.
@@ -30,7 +32,7 @@ class Suspicion {
   /// This says less, since a claim can make TCP back off to nearly nothing.
   void on_emptied_after_claim() { evidence_ *= params_.kept_after_claim; }
   /// The buffer has overflowed though the flow made no claim. Taketurns flows seldom fill it, and least of all if its
-  /// queue is many `levels` long.
+  /// queue is many `levels` long, unless they have only just started.
   void on_overflow(double levels);
   /// The queue has been too short to hold the flow back, for this many periods between drains.
   void on_short_queue(double periods);
@@ -46,6 +48,7 @@ class Suspicion {
   const Params& params_;
   double evidence_ = 0;
   double crowding_ = 0;
+  int drains_ = 0;
 };
 
 }  // namespace taketurns

@@ -12,6 +12,11 @@ struct Compute {
   Duration time;
 };
 
+/// Computes until the clock next shows a multiple of the period, so the job cannot move out of another's way.
+struct Beat {
+  Duration period;
+};
+
 /// Starts a collective on the ring of all ranks. Collectives run in order, while the rank goes on with its program.
 struct Collective {
   Bytes size;  ///< The size of the whole tensor.
@@ -36,7 +41,7 @@ struct Receive {
   Neighbour from;
 };
 
-using Step = std::variant<Compute, Collective, Wait, Send, Receive>;
+using Step = std::variant<Compute, Beat, Collective, Wait, Send, Receive>;
 /// One iteration of one rank.
 using Program = std::vector<Step>;
 

@@ -97,7 +97,12 @@ class Rank {
   // Each returns false if the step has to wait.
   bool run(const Compute& step) {
     const Duration usual = from_seconds(to_seconds(step.time) * speed_);
-    const Duration time = usual + setup_.own_random.exponential(from_seconds(to_seconds(usual) * setup_.jitter.step));
+    return compute(usual + setup_.own_random.exponential(from_seconds(to_seconds(usual) * setup_.jitter.step)));
+  }
+
+  bool run(const Beat& step) { return compute(step.period - transport_.now().time_since_epoch() % step.period); }
+
+  bool compute(Duration time) {
     computed_ += time;
     is_computing_ = true;
     transport_.call_at(transport_.now() + time, [this] { resume(); });

@@ -130,14 +130,35 @@ TEST(SumsInTurn, TheSmallOneKeepsItsBoundBesideABusyNeighbour) {
     cluster.jitter.step = 0.001;
     cluster.settings.mtu = Bytes(1500);
     const double bound = 1e3 * (1.5 * to_seconds(small * 2 / cluster.link) + to_seconds(cluster.buffer));
-    for (const uint64_t seed : seeds(5)) {
+    for (const uint64_t seed : seeds()) {
       cluster.seed = seed;
       const std::vector<double> waits = play(cluster, /*shared=*/true, &Iteration::first_wait).front();
       worst = std::max(worst, std::ranges::max(std::span(waits).subspan(kIterationsToLearn)) / bound);
     }
   }
-  EXPECT_LT(worst, 1.2);
-  expect_known_fault(worst > 1, fmt::format("a small sum took {:.2f} times its bound", worst), Shows::by_chance);
+  EXPECT_LE(worst, 1);
+}
+
+// Eight unlike workers behind each of two NICs all send at once, so the acks of each direction wait in the other's
+// queue.
+TEST(RanksBehindOneNic, TheSmallestKeepsItsBoundInNineBurstsOfTen) {
+  constexpr int kWorkers = 8;
+  const Bytes smallest = megabytes(0.2);
+  Cluster cluster{.link = gbit(0.4), .timer_lateness = 60us, .settings = {.mtu = Bytes(1500)}, .iterations = 15};
+  for (int worker = 1; worker <= kWorkers; ++worker) {
+    const Program program{Beat{300ms}, Send{Neighbour::next, smallest * worker}, Receive{Neighbour::previous}};
+    cluster.jobs.push_back({std::vector(2, program)});
+  }
+  const double bound = 1e3 * (1.5 * to_seconds(smallest * kWorkers / cluster.link) + to_seconds(cluster.buffer));
+  std::vector<double> is_late;
+  for (const uint64_t seed : seeds()) {
+    cluster.seed = seed;
+    const Waits waits = play(cluster, /*shared=*/true);
+    for (const double wait : waits[0]) is_late.push_back(wait > bound ? 1 : 0);
+  }
+  EXPECT_LT(mean(is_late), 0.1);
+  expect_known_fault(mean(is_late) > 0, fmt::format("{:.1f}% of the bursts are late", 100 * mean(is_late)),
+                     Shows::by_chance);
 }
 
 }  // namespace

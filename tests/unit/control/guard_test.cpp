@@ -103,6 +103,15 @@ TEST_F(Guarded, GivesANewCrowdSeveralDrainsToFallInStepBehindAShortQueue) {
   EXPECT_THAT(play(50ms, short_queue), Contains(competing));
 }
 
+TEST_F(Guarded, DoesNotTakeTheOverflowsOfACrowdsStartForOtherTraffic) {
+  const auto full_buffer = [this](Seconds) {
+    guard_.on_lost(kStep, now_);
+    return Seconds(2ms);
+  };
+  EXPECT_THAT(play(20ms, full_buffer), ElementsAre());
+  EXPECT_THAT(play(50ms, full_buffer), Contains(competing));
+}
+
 TEST_F(Guarded, LetsAFlowWaitInACrowdWhoseDrainsLeaveItsSlackInAFullBuffer) {
   slack_ = 500us;
   play(200ms, crowd());

@@ -110,7 +110,7 @@ burst = "4MB"
 jitter = "2ms"
 )";
   const double alone = JudgedRun(parse_scenario(text, "alone.toml", {.untuned = true})).slowdown();
-  for (const uint64_t seed : seeds(5)) {
+  for (const uint64_t seed : seeds()) {
     const JudgedRun played(parse_scenario(text + "count = 2", "two.toml", {.seed = seed, .untuned = true}));
     EXPECT_LE(played.slowdown(), 1.05 * alone) << played.summary();
   }
