@@ -1,4 +1,4 @@
-# `backward()` waited for a sum that its hook had left running
+# `backward()` waits for a sum that its hook has left running
 
 ## Found by
 
@@ -10,20 +10,21 @@ With delayed gradients, each step waited for the slowest rank (`torch/backward-w
 
 ## Cause
 
-The end of the pass waited for every callback.
+The end of the pass waits for every callback.
 
 ## Fix
 
-If a model's callbacks have never communicated, later passes wait only until the buckets' futures are done and no callback is due.
+None. This is **still open**.
 
 ## Cost
 
-If such a callback first communicates in a later step, it can race with the program's calls, and the ranks then differ.
+None.
 
 ## Test
 
-`test_backward_does_not_wait_for_a_sum_that_the_hook_has_left_running`.
+`test_backward_does_not_wait_for_a_sum_that_the_hook_has_left_running` is expected to fail.
 
 ## Tried and failed
 
-Nothing.
+A model whose callbacks had never communicated waited only for those that its buckets needed. That was undone. A signal handler could run in the middle of a
+left callback and save a torn checkpoint, and one that first communicated in a later step made the ranks differ.

@@ -122,7 +122,7 @@ def _relay_in_turn(sequence: Sequence, future: Any, origin: _Origin, relay: Any)
         relay.set_result(None)
 
     if origin.needs_only_collectives:
-        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works, lambda: _done(future)),))
+        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works),))
     # It may never be done, so it must not hold up the sequence.
     _add_done_callback(future, lambda _: sequence.add(pass_on) if ddp_hooks.current_sequence() else pass_on())
     return origin

@@ -123,11 +123,8 @@ def watching_the_hook(original: Callable[..., None]) -> Callable[..., None]:
             elif torch._C._current_autograd_node() is None:  # A static graph's first buckets come after the pass.
                 if bucket.is_last():
                     sequence.finish()
-            else:
-                sequence.results[bucket.index()] = future
-                # DDP may skip the last bucket. Its own final wait comes after this callback.
-                if bucket.is_last() or _this_thread.nested_passes == 1:
-                    torch.autograd.Variable._execution_engine.queue_callback(sequence.end_pass)
+            elif bucket.is_last() or _this_thread.nested_passes == 1:  # DDP may skip the last bucket.
+                torch.autograd.Variable._execution_engine.queue_callback(sequence.end_pass)  # Before DDP's final wait.
             return future
 
         original(reducer, state, hook)

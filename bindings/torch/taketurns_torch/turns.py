@@ -54,11 +54,8 @@ class RunningHook:
 class Turn:
     """One callback's place in a Sequence."""
 
-    def __init__(
-        self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...], is_due: Callable[[], bool]
-    ) -> None:
+    def __init__(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...]) -> None:
         self.action = action
-        self.is_due = is_due  # Whether its future is done.
         self._works = works
         self.may_communicate = threading.Event()
         self.is_cancelled = False
@@ -79,7 +76,6 @@ class Turn:
             self.action()
         finally:
             native.call_before_collectives(None)
-            self.is_due = lambda: True
             del self.action  # These hold tensors, and may hold the model.
             self.until_ended.release()
 
@@ -98,8 +94,6 @@ class Sequence:
     def __init__(self) -> None:
         self.turns: collections.deque[Turn] = collections.deque()  # Those that nobody has waited for.
         self.running_hook: RunningHook | None = None
-        self.results: dict[int, Any] = {}  # The futures that the hook has returned in this pass, by bucket.
-        self._passes = 0
         self._trainer = _Trainer()
         self._groups: frozenset[str] = frozenset()  # Those that the callbacks have used.
         self._own_groups: set[str] = set()  # Nothing else had used these, so nothing can race with them.
@@ -113,15 +107,10 @@ class Sequence:
         weakref.finalize(self, turns.put, None).atexit = False
         return turns
 
-    def add(
-        self,
-        action: Callable[[], None],
-        works: tuple[weakref.ref[Any], ...] = (),
-        is_due: Callable[[], bool] = lambda: True,
-    ) -> Turn:
+    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = ()) -> Turn:
         self._trainer = _this_thread.trainer
         self._trainer.sequences.add(self)
-        self.turns.append(turn := Turn(action, works, is_due))
+        self.turns.append(turn := Turn(action, works))
         self._queue.put(functools.partial(turn.run, self._await_permission))
         return turn
 
@@ -136,29 +125,11 @@ class Sequence:
             _await_end(due[-1])
 
     def end_pass(self) -> None:
-        if not self.results:  # Each bucket has asked for this call.
-            return
         try:
             self._trainer.ending = self
-            if self._passes == 0 or self._groups:
-                self.finish()
-            else:
-                self._finish_what_results_need()
+            self.finish()
         finally:
-            self._passes += 1
-            self.results.clear()
             self._trainer.ending = None
-
-    def _finish_what_results_need(self) -> None:
-        """These callbacks have only ever computed, so those of a collective that is left running may come later."""
-        for turn in self.turns:
-            turn.may_communicate.set()
-
-        def may_give_up() -> bool:
-            return not self.turns[0].is_due() and all(result.done() for result in self.results.values())
-
-        while self.turns and _await_end(self.turns[0], may_give_up):
-            self.turns.popleft()
 
     def _await_permission(self, turn: Turn, group: str) -> None:
         """A wrong guess here cannot mix data up, since the collectives have labels."""
@@ -205,12 +176,10 @@ class _ThreadState(threading.local):
 _this_thread = _ThreadState()
 
 
-def _await_end(turn: Turn, may_give_up: Callable[[], bool] | None = None) -> bool:
+def _await_end(turn: Turn) -> None:
     try:
-        while not (may_give_up and may_give_up()):
-            if turn.until_ended.acquire(timeout=_SLICE):
-                return True
-        return False
+        while not turn.until_ended.acquire(timeout=_SLICE):
+            pass
     except KeyboardInterrupt:
         interrupts.abort_busy_groups()
         raise

@@ -388,5 +388,6 @@ def leave_a_sum_running():
     assert all(future.wait() == 1 for future in futures)
 
 
+@pytest.mark.xfail(strict=True, reason="a known issue")
 def test_backward_does_not_wait_for_a_sum_that_the_hook_has_left_running():
     ranks.run(leave_a_sum_running, 2)
