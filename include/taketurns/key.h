@@ -32,8 +32,8 @@ struct UserKey {
 };
 
 /// Takes the key from the first of these: `named_file`, the file in TAKETURNS_KEY_FILE, the text in TAKETURNS_KEY, and
-/// ~/.config/taketurns/key, which is made at first use. If the home cannot hold that file, a private folder in /tmp
-/// does. Any number of processes may call this at once. Throws Error(invalid_argument).
+/// taketurns/key under $XDG_CONFIG_HOME or ~/.config, which is made at first use. If the home cannot hold that file, a
+/// private folder in /tmp does. Any number of processes may call this at once. Throws Error(invalid_argument).
 UserKey find_user_key(const std::filesystem::path& named_file = {});
 
 }  // namespace taketurns

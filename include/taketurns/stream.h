@@ -130,7 +130,8 @@ struct StreamOptions {
   /// A durable stream keeps a cursor in the state folder and outlives restarts. An ephemeral one fails at a restart.
   /// Both ends must agree.
   bool durable = false;
-  /// The stream fails once the peer has been silent, or either end's disk has not answered, for this long.
+  /// The stream fails once the peer has been silent, or either end's disk has not answered, for this long. A time under
+  /// 0.5 s counts as that.
   Duration timeout = std::chrono::seconds(30);
   /// The position of a durable stream's application, if it saves that itself. The default is the state folder's cursor.
   std::optional<Cursor> resume_from;
@@ -240,7 +241,7 @@ class SendStream : public Stream {
   /// that is split so. Throws Error(invalid_argument) unless both numbers are above 0 and at most 1.
   virtual void set_split(FlowSplit /*split*/) {}
   /// Says whether the application is waiting for an acknowledgement, and queues nothing meanwhile. If none can come
-  /// until more is queued, the stream then fails at its timeout. Otherwise it would only show as stalled.
+  /// until it has repeated more old messages, the stream then fails at its timeout, and does not just show as stalled.
   virtual void set_flushing(bool /*flushing*/) {}
   /// Says that the application waits for handed_over() to grow before it queues more. Returns for how long the
   /// receiving application has taken nothing, or zero if a disk or the network is to blame. `has_grown` says that its
