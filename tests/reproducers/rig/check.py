@@ -376,6 +376,8 @@ def check_failures(name, record):
             excused = overlaps(sick_disks(both), time - timeout - 1, time)
         elif code == "HistoryLostError":
             excused = harmed(nodes["receiver"], record[0]["t"], time, whole=spec["saves"]) and spec["kind"] == "durable"
+        elif "state does not name" in event["text"] and harmed(nodes[other[role]], record[0]["t"], time):
+            excused = True
         elif code == "FencedError" and any(
             end - begin > 0.8
             and begin < time
@@ -459,6 +461,11 @@ def check_failures(name, record):
                     report(f"FALSE STALL: stalled with a live peer and a working path {kinds} (S8, N2)", event)
 
 
+def may_replay(event):
+    began = by_stream[event["stream"]][0]["t"]
+    return spec_of(event["stream"])[0]["resumes"] != "state" or harmed(event["node"], began, event["t"])
+
+
 by_stream = defaultdict(list)
 for event in events:
     if "stream" in event:
@@ -469,8 +476,7 @@ for name, record in by_stream.items():
 moving = {
     event["stream"].split(".")[0]
     for event in events
-    if event["t"] > END - 6
-    and (event["e"] == "recv" or event["e"] == "send" and spec_of(event["stream"])[0]["resumes"] != "state")
+    if event["t"] > END - 6 and (event["e"] == "recv" or event["e"] == "send" and may_replay(event))
 }
 for name in SPECS.keys() - moving - stuck:
     report("HANG: a stream carries nothing long after the last fault (B2, S9)", {"t": END, **SPECS[name]})
@@ -718,6 +724,8 @@ def check_elastic(name, round, record):
                 f"outage {outage:.1f} s",
             )
         for event in failures:
+            if event["code"] == "ExcludedError" and event["rank"] not in event["failed"]:
+                report("BLAME: a rank got another's exclusion (M2)", event)
             if event["code"] == "PeerSilentError" and not event["failed"]:
                 report("BLAME: failed_ranks is empty after a loss (G8)", event)
             is_healthy = lambda member: (
