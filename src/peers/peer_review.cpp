@@ -153,14 +153,19 @@ bool PeerMonitor::has_left_this_host(Peer& peer) {
 // In a wide cut or an overload every peer is silent, so a suspicion waits for half of the silence. That leaves the
 // other half for its refutation, and lets all endpoints give the peer up at the same time.
 void PeerMonitor::suspect_if_due(Peer& peer) {
-  if (!misses_probes(peer) || peer.news.kind == Kind::suspected || peer.news.kind >= Kind::ended) return;
+  const bool is_suspected = peer.news.kind == Kind::suspected;
+  if (!misses_probes(peer) || (is_suspected && peer.news.silent_for > Duration()) || peer.news.kind >= Kind::ended)
+    return;
   const Time now = core_.awake();
   const Duration silence = least_silence(peer);
   if (const Time since = silent_since(peer); since != kNever) {
     const Duration silent_for = now - std::max(since, peer.refuted);
-    if (silent_for >= silence / 2) announce(peer, Kind::suspected, silent_for);
+    // One that has never reached the peer may have spoken first, and knows no length.
+    const bool knows_more = !is_suspected || now - silent_for < peer.news_came;
+    if (silent_for >= silence / 2 && knows_more) announce(peer, Kind::suspected, silent_for);
     return;
   }
+  if (is_suspected) return;
   const Duration wait = peer.witness_ended != kNever ? kTimeToAsk / 2 : std::max(kTimeToAsk, silence / 10);
   if (now >= std::max(peer.probed_since, peer.refuted) + wait) announce(peer, Kind::suspected);
 }

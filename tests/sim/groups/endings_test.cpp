@@ -394,6 +394,21 @@ TEST(DeathsWithAllNeighbours, ShowAfterOneSilenceAtAnyMomentOfABarrier) {
   }
 }
 
+TEST(CutOffRanks, AreGivenUpAfterOneSilenceThoughStrangersSuspectThemFirst) {
+  constexpr Duration kLongSilence = 60s;
+  for (const int size : {6, 8, 12, 20}) {
+    for (const int cut_off : {1, 2, 3}) {
+      SimulatedJob job(size, 1, {.timeout = 5 * kLongSilence, .silence = kLongSilence});
+      job.barrier();
+      job.pass(20s);
+      job.is_cut = [cut_off](int from, int to) { return (from < cut_off) != (to < cut_off); };
+      job.all_reduce_except(-1, 3000);
+      job.pass(kLongSilence + 2s);
+      for (int rank = cut_off; rank < size; ++rank) EXPECT_EQ(job.process(rank).deaths.size(), cut_off) << size;
+    }
+  }
+}
+
 TEST(Abort, IsHeardAlthoughAllNeighboursHaveJustEndedUnseen) {
   EndingJob job(8, false);
   for (const int rank : {0, 2, 4, 5, 7}) job.hosts[rank].kill();

@@ -23,7 +23,9 @@ class Resuming(TransferTest):
         modified = self.transfer.out.stat().st_mtime_ns
         shutil.rmtree(self.transfer.recv_state)
         self.transfer.note_lost_cursor()
+        before = len(self.transfer.events())
         self.completes()
+        self.assertNotIn("writing", [event for event, _ in self.transfer.events()[before:]])
         self.assertEqual(self.transfer.out.stat().st_mtime_ns, modified)
 
     def test_wiped_sender_state(self):
