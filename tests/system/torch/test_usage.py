@@ -498,5 +498,6 @@ def compile_a_question_beside_lightning():
     )
 
 
+@pytest.mark.skipif(torch.__version__ < "2.8", reason="this PyTorch cannot compile get_backend with Gloo either")
 def test_compiled_code_may_ask_for_the_backend_beside_lightning():
     ranks.run(compile_a_question_beside_lightning, 1)
