@@ -42,3 +42,11 @@ Each durable `receive` now reads a clock, and a receiver with shards takes a loc
 | `datapath_bench throughput`, durable | 47.5 to 56.7 Gbit/s | 53.9 to 58.0 Gbit/s |
 | The same with messages of 1 KB | 2.6 to 3.0 Gbit/s | 2.8 to 3.2 Gbit/s |
 | `shards_bench --cores 9 --shards 0 --size 300MB` | 34.9 to 37.1 Gbit/s | 34.8 to 38.5 Gbit/s |
+
+The fixes to NICs and to NCCL's classes touch the send path. Commits 9a5212b5 and 94ef9b72 ran by turns, three times each. Plain TCP varied from 26 to 47 Gbit/s in those runs, so they show only that no cost is large.
+
+| `datapath_bench throughput`, the better of two rounds | 0.4 | With the fixes |
+| --- | --- | --- |
+| One lane | 17.9 to 21.8 Gbit/s | 16.4 to 21.0 Gbit/s |
+| Three lanes | 34.5 to 45.2 Gbit/s | 38.8 to 47.6 Gbit/s |
+| Three lanes, durable | 28.0 to 35.6 Gbit/s | 35.0 to 39.8 Gbit/s |

@@ -24,4 +24,5 @@ A wait is a spare thread's if its process has worked since it began.
 ## What remains
 
 A heartbeat in the job's own group still hides a hang. A job whose spare threads began to wait after its last call, and which then computes for 15 s, shows as hung.
+A rank that is late for a new group still shows as silent in some runs, for a reason that was not traced.
 Waits in PyTorch's store and in NCCL's `accept` are not recorded. The tests use modelled files and real processes, and not yet the simulator's faults.
