@@ -5,8 +5,8 @@
 namespace taketurns {
 
 /// The ends of the latest messages that a receiver has committed several at a time, at which a sender that repeats its
-/// messages may flush. They have a file of their own, so that they push no commit out of the history. No commit waits
-/// for that file, since its loss can only fail such a flush.
+/// messages may flush. They have a file of their own, so that they push no commit out of the history. A commit does
+/// not need that file to be saved, since its loss can only fail such a flush.
 class MessageEnds {
  public:
   static constexpr std::string_view kSuffix = "ends";

@@ -79,6 +79,7 @@ void Destination::on_answered(const Address& address) {
 
 // The flow's first lookup has only just ended, unless there was time for a second.
 void Destination::on_new_responder() {
+  aliases_.clear();
   if (answered_ || lookups_ > 1) responder_since_ = clock_.now();
 }
 
@@ -105,8 +106,7 @@ bool Destination::vouches(Time opened, Duration patience) {
 // The first that answers gets the Offers. If it takes none, try_others() leads on through the rest, and back.
 bool Destination::seeks_standby() {
   if (!is_silent_ && std::exchange(owes_visits_, false) && has_other_addresses()) {
-    unvisited_ = candidates_;
-    std::erase(unvisited_, answered_);
+    aliases_.clear();
     attempt_time_ = kAttemptTime.first;
     next_move_ = clock_.now();
     seeks_standby_until_ = next_move_ + 2 * attempt_time_ * (std::ssize(candidates_) - 1);
@@ -116,10 +116,17 @@ bool Destination::seeks_standby() {
 }
 
 void Destination::on_same_responder(const Address& address) {
-  if (clock_.now() >= seeks_standby_until_ || std::erase(unvisited_, address) == 0) return;
-  if (unvisited_.empty()) seeks_standby_until_ = Time::min();
+  if (!may_lead_to_another(address)) return;
+  aliases_.push_back(address);
+  if (clock_.now() >= seeks_standby_until_) return;
+  if (std::ranges::none_of(candidates_, [this](const Address& other) { return may_lead_to_another(other); }))
+    seeks_standby_until_ = Time::min();
   if (address_ == address) next_move_ = clock_.now();
   search_.set_now();
+}
+
+bool Destination::may_lead_to_another(const Address& address) const {
+  return lists(address) && address != answered_ && std::ranges::find(aliases_, address) == aliases_.end();
 }
 
 void Destination::try_others(Duration time) {

@@ -33,6 +33,8 @@ class Destination {
   void visit_others() { owes_visits_ = true; }
   /// The session's own responder has answered at this address, so no standby is there.
   void on_same_responder(const Address& address);
+  /// Whether the name lists this address, and the session's responder is not known to be there.
+  bool may_lead_to_another(const Address& address) const;
   bool has_other_addresses() const { return candidates_.size() > 1; }
   /// Whether the session has left a responder that still answers, for such a visit.
   bool is_visiting() const { return clock_.now() < visit_ends_; }
@@ -73,6 +75,7 @@ class Destination {
   std::string name_;  // HOST:PORT. Empty if the peer was given by its address.
   std::optional<Address> address_;
   std::optional<Address> answered_;
+  std::vector<Address> aliases_;  // The session's responder has answered at these too.
   std::optional<Address> given_;
   std::optional<Address> invited_to_;
   Time invited_since_;
@@ -84,7 +87,6 @@ class Destination {
   Time tries_others_until_ = Time::min();
   bool owes_visits_ = false;
   Time seeks_standby_until_ = Time::min();
-  std::vector<Address> unvisited_;
   std::optional<Address> visited_from_;
   Time visit_ends_ = Time::min();  // Sooner if the session is back there. That responder may die meanwhile.
 

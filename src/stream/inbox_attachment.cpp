@@ -54,8 +54,10 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
       offer.binding, fence_.is_foreign(offer.credentials) ? Detached::Cause::foreign : Detached::Cause::not_now);
 
   if (offer.is_inquiry) {
-    const bool has_successor = durable_ && !is_stranger(offer) && fence_.is_superseded(offer.credentials);
-    if (!has_successor) return reject(Detached{offer.binding});
+    if (!durable_ || is_stranger(offer)) return reject(Detached{offer.binding});
+    if (offer.credentials.attempt < own.peer_attempt)
+      return reject(reset_for(offer.binding, Fence::Verdict::peer_is_past_attempt).value());
+    if (!fence_.is_superseded(offer.credentials)) return reject(Detached{offer.binding});
     return reject(reset_for(offer.binding, Fence::Verdict::peer_is_superseded).value());
   }
   if (offer.durable != durable_) {

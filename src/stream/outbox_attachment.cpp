@@ -25,6 +25,10 @@ void Outbox::on_invitation(const Address& from, uint64_t identity) {
 void Outbox::on_new_session() {
   was_refused_ = has_refused_receiver_ = false;
   refusal_time_ = 0;
+  if (!durable_ && attached_at_ && flow_.responder() != responder_) {
+    refusal_.emplace(ErrorCode::peer_restarted,
+                     "the receiver is silent, another process answers under its name, and the stream is ephemeral");
+  }
   doubts_name();
   rebind();
   request_soon();

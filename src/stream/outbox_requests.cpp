@@ -80,6 +80,13 @@ void Outbox::request_soon() {
   request_timer_.set_now();
 }
 
+// The flow's session is with another process than this stream's receiver, which may still run. The flow will go back.
+bool Outbox::is_at_a_standby() const {
+  if (flow_.destination().is_visiting()) return !has_doubted_name_;
+  return !durable_ && attached_at_ && flow_.responder() != responder_ &&
+         flow_.destination().may_lead_to_another(*attached_at_);
+}
+
 void Outbox::send_request() {
   early_request_timer_.cancel();
   if (is_asleep()) return;
@@ -88,8 +95,7 @@ void Outbox::send_request() {
   linger();
   if (is_over() && !telling_until_) return;
   const Time now = context_.clock.now();
-  const bool is_away = flow_.destination().is_visiting() && !has_doubted_name_;
-  const bool may_ask = has_answer() || (flow_.may_offer(fence_.age(), timeout_ / 4) && !is_away);
+  const bool may_ask = has_answer() || (flow_.may_offer(fence_.age(), timeout_ / 4) && !is_at_a_standby());
   FrameWriter frames;
   if (may_ask && !has_answer()) {
     flow_.repeat_last_words(name_);  // Without them, the receiver would take this Offer for a restart.

@@ -88,7 +88,8 @@ void OutputFile::store(const Message& message, DigestKind kind) {
 
 bool OutputFile::is_on_disk(uint64_t offset, ByteSpan bytes) const {
   const FileRange range{offset, bytes.size()};
-  bool is_equal = pinned_ranges(file_, range).empty();
+  if (!pinned_ranges(file_, range).empty()) return false;
+  bool is_equal = true;
   file_.read_past_cache(range, [&](ByteSpan read) {
     is_equal = is_equal && std::memcmp(read.data(), bytes.data(), read.size()) == 0;
     bytes = bytes.subspan(read.size());

@@ -294,6 +294,69 @@ TEST_F(PeerIdentity, AnEphemeralStreamFailsAtOnceIfAnotherEndpointAnswers) {
   EXPECT_LT(bed.run_until([&] { return failure_of(sender) == ErrorCode::peer_restarted; }), 1s);
 }
 
+class EphemeralBesideAStandby : public PeerIdentity {
+ protected:
+  EphemeralBesideAStandby() {
+    addresses_.push_back(c_.host.address());
+    sender_ = &open_by_name({.timeout = 10s});
+    EXPECT_NE(time_to_deliver(*sender_, sink_), kForever);
+  }
+  void expect_to_outlast_pauses() {
+    for (const Duration pause : {1200ms, 2000ms, 3700ms, 7000ms}) {
+      b.host.pause();
+      bed.run_for(pause);
+      b.host.resume();
+      EXPECT_LT(time_to_deliver(*sender_, sink_), 1500ms) << to_string(pause);
+    }
+  }
+  Duration time_to_fail() {
+    return bed.run_until([&] { return failure_of(*sender_) == ErrorCode::peer_restarted; }, 20s);
+  }
+
+  const Sink& sink_ = b.open_sink();
+  SendStream* sender_ = nullptr;
+};
+
+TEST_F(EphemeralBesideAStandby, OutlastsPausesIfThatIsIdle) { expect_to_outlast_pauses(); }
+
+TEST_F(EphemeralBesideAStandby, OutlastsPausesIfThatWaitsForTheStream) {
+  const Sink& standby = c_.open_sink();
+  expect_to_outlast_pauses();
+  EXPECT_THAT(standby.messages, testing::IsEmpty());
+}
+
+TEST_F(EphemeralBesideAStandby, FailsAtItsTimeoutIfItsReceiverStaysAway) {
+  b.host.kill();
+  EXPECT_THAT(time_to_fail(), testing::AllOf(testing::Gt(9s), testing::Le(10s)));
+}
+
+TEST_F(EphemeralBesideAStandby, FailsSoonIfItsReceiverRestarts) {
+  b.host.kill();
+  bed.run_for(3s);
+  b.restart();
+  EXPECT_LT(time_to_fail(), 1500ms);
+}
+
+TEST_F(EphemeralBesideAStandby, FailsSoonIfTheNameDropsItsReceiver) {
+  b.host.kill();
+  bed.run_for(3s);
+  addresses_ = {c_.host.address()};
+  EXPECT_LT(time_to_fail(), 1500ms);
+}
+
+TEST_F(PeerIdentity, AStandbyThatWasToldOfALaterAttemptFencesAnAbsentSender) {
+  const Sink& sink = b.open_sink(kDurable);
+  SendStream& sender = open_by_name(kDurable);
+  EXPECT_NE(time_to_deliver(sender, sink), kForever);
+  a.host.pause();
+  addresses_.push_back(c_.host.address());
+  c_.open_sink({.durable = true, .attempt = 1, .peer_attempt = 1});
+  bed.run_for(4s);
+  a.host.resume();
+  EXPECT_EQ(time_to_deliver(sender, sink), kForever);
+  EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
+}
+
 TEST_F(PeerIdentity, AnEchoIsNoPeer) {
   std::vector<std::pair<sim::Datagram, std::vector<std::byte>>> echoes;
   bed.filter = [&](const sim::Datagram& packet) {
