@@ -20,6 +20,10 @@ They are also compared if it has overtaken an earlier one of its group.
 
 Callbacks that share neither a thread nor a group (`CallbackNames.OpenBug*`). One order for the whole process would fail right programs whose threads work in groups of their own, so it was not built.
 
+## Cost
+
+More programs are refused: those whose threads attach callbacks to one group's operations, which then run in different orders on different ranks, even where swapping their collectives would do no harm.
+
 ## Test
 
 `CallbackNames.TellApartTwoThatDifferentThreadsHaveAttached`.

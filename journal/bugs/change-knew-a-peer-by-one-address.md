@@ -26,6 +26,10 @@ In PyTorch, `elastic.address()` lists every NIC, a newcomer listens in the membe
 A process states its own NICs, but not its route. One that listens on a wildcard cannot know it, and its own name often leads to loopback.
 The join gathers records of one size, so a list holds 16 NICs with IPv4 or four with IPv6, working ones first. A session tells of the rest.
 
+## Cost
+
+Charters, applications and referrals are larger, and their format changed within wire version 5. The text that `elastic.address()` gives can now hold several addresses. The time of a change was not measured again.
+
 ## Test
 
 `Addresses.*`, `GroupOfOne.GrowsAlthoughItListsNoPort`, and the scripts, such as `membership/newcomer-that-asks-over-loopback-is-called-dead` and `torch/job-on-one-host-cannot-grow-to-a-second`.

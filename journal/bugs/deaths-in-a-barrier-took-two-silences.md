@@ -16,6 +16,10 @@ It lacked only the token of a rank that it did not watch, and began to probe tha
 
 While a neighbour is silent or dead, a rank also probes those whose tokens it waits for.
 
+## Cost
+
+More probes while a rank is silent, and none otherwise. The fix also caused [a later failure](short-suspicion-hid-a-long-silence.md), which has been fixed.
+
 ## Test
 
 `DeathsWithAllNeighbours.ShowAfterOneSilenceAtAnyMomentOfABarrier`.

@@ -16,6 +16,10 @@ A failed receive fails the group with its error, and did so even if that error h
 
 A rank that has stopped spreads no error.
 
+## Cost
+
+None is known.
+
 ## Test
 
 `Shrink.AnExcludedRankKeepsItsErrorToItself`.

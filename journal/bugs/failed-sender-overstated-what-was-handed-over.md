@@ -16,6 +16,10 @@ It took the start of the queue for what had been handed over, and a failure empt
 
 A failed stream counts only what its receiver has reported.
 
+## Cost
+
+After a failure the count can be too low, by the messages whose report had not arrived.
+
 ## Test
 
 `DetailsOfAPeer.FailedSenderCountsOnlyWhatWasHandedOver`.

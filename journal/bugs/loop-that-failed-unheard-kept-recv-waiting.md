@@ -16,6 +16,10 @@ Each try asked for the first file, which restarted the timeout. A `send` that fa
 
 An end that cannot open its file now opens an endpoint for a moment, and announces its failure.
 
+## Cost
+
+An end that cannot open its file reports that a moment later, and needs its port for that moment.
+
 ## Test
 
 `transfer/retried-loop-without-its-file-keeps-recv-waiting`.

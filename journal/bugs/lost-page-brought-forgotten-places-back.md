@@ -17,6 +17,10 @@ A history forgets by saving an earlier place. If the page with that place was lo
 
 The history starts afresh after a missing page.
 
+## Cost
+
+After such a torn save, the places before the missing page are gone. A sender that repeats its messages cannot have a flush acknowledged by them.
+
 ## Test
 
 `CursorFileTest.RecallsNoForgottenPlaceIfThePageThatForgotItIsLost`.

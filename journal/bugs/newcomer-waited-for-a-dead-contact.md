@@ -18,6 +18,10 @@ Each answer refers it to a member on another host, and it keeps three contacts. 
 
 Programs add up the ranks' `newcomers_waiting`, and would wait for three newcomers. So a request names the contacts before this one, and counts only where none of those is still a member.
 
+## Cost
+
+A waiting newcomer keeps up to three members busy, in place of one. It now fails if a cut from all three outlasts `silence`, where it used to wait for its whole timeout.
+
 ## Test
 
 `Addresses.ANewcomerOutlivesItsContactsAndIsCountedOnce` and `Addresses.ANewcomerLearnsThatTheWholeGroupHasGone`.

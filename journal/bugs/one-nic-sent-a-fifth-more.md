@@ -20,6 +20,10 @@ An all-reduce has only as many blocks as the shorter rows divide, if that lowers
 
 An all-gather's blocks are given (`Plans.OpenBugAnAllGather*`). Passing the spare ones through other hosts would add a hop, just where hops are dear, so it was not built.
 
+## Cost
+
+On those numbers of hosts, sums of floating-point numbers can differ from release 0.4's in their last bits.
+
 ## Test
 
 `Plans.SpreadADirectExchangeInUnequalRowsEvenly`.

@@ -16,6 +16,10 @@ Its withdrawal came after the decision, and was dropped. Its endpoint answered p
 
 The endpoint passes a late withdrawal on to the next generation, which counts the rank as having left.
 
+## Cost
+
+The next generation can begin with a member that has already left, and then needs another change.
+
 ## Test
 
 `Shrink.ARankThatGivesTheChangeUpAtAnyMomentCostsNoSilence`.

@@ -16,6 +16,10 @@ An accusation is dropped if its sender is silent. But it also comes with a strea
 
 The sender of such an abort is probed for up to 0.8 s. It is believed once it answers, and blamed otherwise.
 
+## Cost
+
+Such an accusation takes effect up to 0.8 s later. A healthy accuser that is paused for that long is blamed in place of the rank that it named.
+
 ## Test
 
 `Shrink.NobodyBelievesTheRanksOfADeafHost`.

@@ -16,6 +16,10 @@ Any file that was not at its path counted as replaced.
 
 A source may lose its name if it has another, and no other file takes the old one.
 
+## Cost
+
+None is known.
+
 ## Test
 
 `transfer/renamed-source-fails-its-send`.

@@ -16,6 +16,10 @@ Only the home shard had a handler for exceptions. Another's failure showed as a 
 
 In a group's endpoint, a shard throws its exception again on the home, which fails every group with it.
 
+## Cost
+
+One failed allocation on a shard now fails all the endpoint's groups, even those that were not using that shard.
+
 ## Test
 
 `groups/shard-without-memory-blames-a-healthy-rank`.

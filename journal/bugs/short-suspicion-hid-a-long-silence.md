@@ -16,6 +16,10 @@ Ranks now [probe those whose tokens they lack](deaths-in-a-barrier-took-two-sile
 
 A measured silence replaces a suspicion that has no length.
 
+## Cost
+
+None is known.
+
 ## Test
 
 `CutOffRanks.AreGivenUpAfterOneSilence*`, and `membership/cut-off-host-outlasts-the-silence`.

@@ -16,6 +16,10 @@ A failure counted only with a dead rank to blame, was written only at the next i
 
 A failed call or a death is written at once, and is cleared by a later call's success. It fails the job with or without a culprit. Files that merely stop make a job `unknown`.
 
+## Cost
+
+A failed call or a death causes one more write of the status file. A job whose files merely stop gets no verdict.
+
 ## Test
 
 `Recorded/Waits.AFailedCall*`, `Recorded/Waits.OnlyAJob*` and `FailedCall.*`.

@@ -17,6 +17,10 @@ The files held one age for each group, and no word of progress.
 
 [Recorded waits](../record-of-waits.md). Without groups, a rank that expects no data is awaited, and a cut rank's word counts against it too.
 
+## Cost
+
+Each rank records its waits, and its status file is larger. The time that this takes was not measured.
+
 ## Test
 
 `Recorded/Waits.*`, and the scripts.

@@ -16,6 +16,10 @@ All bad paths had to share one host. A job without pauses got a period of 1 s. A
 
 Bad paths are covered with few hosts. A job without pauses has no period, and the nearest pause is compared.
 
+## Cost
+
+None is known.
+
 ## Test
 
 `Nics.EachOfTwoBadHostsIsNamed`, and the scripts.

@@ -18,6 +18,10 @@ Both now ask the flow for that one figure, which it keeps anyway.
 
 On three busy cores, 2,500 groups now take 6.5 s and 4,000 take 13 s, where release 0.3 takes 21 s for those. Neither finishes 6,000 within 25 s, and no one function dominates that profile.
 
+## Cost
+
+None is known.
+
 ## Test
 
 `groups/surveys-swamp-many-joining-groups`.
