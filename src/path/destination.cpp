@@ -49,7 +49,8 @@ std::string Destination::describe() const {
 }
 
 void Destination::on_unanswered() {
-  if (name_.empty() || std::exchange(is_silent_, true)) return;
+  if (name_.empty() || silent_since_) return;
+  silent_since_ = clock_.now();
   lookup_interval_ = kLookupInterval.first;
   attempt_time_ = kAttemptTime.first;
   next_lookup_ = next_move_ = clock_.now() + (address_ ? kKeepAddressFor : Duration{});
@@ -63,8 +64,10 @@ void Destination::on_challenged() {
 
 void Destination::on_answered(const Address& address) {
   invited_to_.reset();
-  if (!is_silent_ && answered_ == address && (!given_ || address_ == address)) return;
-  is_silent_ = false;
+  if (!silent_since_ && answered_ == address && (!given_ || address_ == address)) return;
+  // Whatever silenced the peer may have taken the query too, and a resolver repeats that only after seconds.
+  if (silent_since_ && lookup_began_ >= *silent_since_) lookup_ = {};
+  silent_since_.reset();
   if (const std::optional<Address> left = std::exchange(answered_, address); left != address) {
     if (clock_.now() < seeks_standby_until_) {
       visited_from_ = left;
@@ -105,7 +108,7 @@ bool Destination::vouches(Time opened, Duration patience) {
 
 // The first that answers gets the Offers. If it takes none, try_others() leads on through the rest, and back.
 bool Destination::seeks_standby() {
-  if (!is_silent_ && std::exchange(owes_visits_, false) && has_other_addresses()) {
+  if (!silent_since_ && std::exchange(owes_visits_, false) && has_other_addresses()) {
     aliases_.clear();
     attempt_time_ = kAttemptTime.first;
     next_move_ = clock_.now();
@@ -150,7 +153,7 @@ std::optional<Address> Destination::fallback() const {
     const std::optional<Address>& other = follows ? invited_to_ : given_;
     return other != address_ && clock_.now() >= next_move_ ? other : std::nullopt;
   }
-  return is_silent_ && address_ != answered_ && lists(answered_) ? answered_ : std::nullopt;
+  return silent_since_ && address_ != answered_ && lists(answered_) ? answered_ : std::nullopt;
 }
 
 void Destination::return_to_fallback() {
@@ -166,7 +169,7 @@ bool Destination::lists(const std::optional<Address>& address) const {
 }
 
 bool Destination::is_searching() const {
-  return is_silent_ || clock_.now() < seeks_standby_until_ ||
+  return silent_since_ || clock_.now() < seeks_standby_until_ ||
          clock_.now() < (lists(answered_) ? tries_others_until_ : stream_waits_until_);
 }
 

@@ -52,7 +52,7 @@ class Destination {
   /// Whether the session's address is still among the name's, and only try_others() has led away from it.
   bool is_trying_others() const { return is_leaving() && lists(answered_); }
   /// Whether address() is tried although the session is answered.
-  bool is_leaving() const { return !is_silent_ && address_ != answered_; }
+  bool is_leaving() const { return !silent_since_ && address_ != answered_; }
 
   /// The peer, which does not answer, has invited this endpoint from that address.
   void on_invitation(const Address& from);
@@ -80,7 +80,7 @@ class Destination {
   std::optional<Address> invited_to_;
   Time invited_since_;
   std::function<void()> on_moved_;
-  bool is_silent_ = false;
+  std::optional<Time> silent_since_;
   Time responder_since_ = Time::min();  // Only a lookup that began since then speaks of the session's responder.
   Time doubted_at_ = Time::min();
   Time stream_waits_until_ = Time::min();

@@ -125,6 +125,7 @@ class Outbox final : public SendStream, public StreamEnd {
   /// If this end has lost its lease, has the name resolved again before the next Offer, and returns true.
   bool doubts_name();
   bool is_at_a_standby() const;
+  void inquire();
   bool admit(const Answer& answer);
   void on_detached_when_over(const Detached& detached);
   void fail_at_new_peer(const Cursor& committed);

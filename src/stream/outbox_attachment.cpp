@@ -145,7 +145,7 @@ bool Outbox::doubts_name() {
   flow_.doubt_name();
   if (std::exchange(has_doubted_name_, true) || flow_.responder() != responder_) return true;
   flow_.visit_standbys();
-  if (flow_.destination().has_other_addresses()) liveness_.excuse_silence();
+  liveness_.excuse_silence();
   return true;
 }
 

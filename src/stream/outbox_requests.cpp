@@ -96,6 +96,8 @@ void Outbox::send_request() {
   if (is_over() && !telling_until_) return;
   const Time now = context_.clock.now();
   const bool may_ask = has_answer() || (flow_.may_offer(fence_.age(), timeout_ / 4) && !is_at_a_standby());
+  // The receiver must not take the wait for the name for this end's silence.
+  if (!may_ask && has_doubted_name_ && flow_.responder() == responder_) inquire();
   FrameWriter frames;
   if (may_ask && !has_answer()) {
     flow_.repeat_last_words(name_);  // Without them, the receiver would take this Offer for a restart.
@@ -138,6 +140,15 @@ Time Outbox::own_step_within(Duration interval) const {
   const int64_t steps = (interval + kRestStep / 2) / kRestStep;
   const int64_t step = context_.clock.now().time_since_epoch() / kRestStep;
   return Time(kRestStep * (step + steps - (step + binding_.slot) % steps));
+}
+
+void Outbox::inquire() {
+  Offer inquiry = offer();
+  inquiry.is_inquiry = true;
+  FrameWriter frames;
+  frames.add(inquiry);
+  flow_.request(frames);
+  rebind();  // A binding is offered only once.
 }
 
 void Outbox::send_reset(const Reset& reset) {

@@ -294,6 +294,48 @@ TEST_F(PeerIdentity, AnEphemeralStreamFailsAtOnceIfAnotherEndpointAnswers) {
   EXPECT_LT(bed.run_until([&] { return failure_of(sender) == ErrorCode::peer_restarted; }), 1s);
 }
 
+/// The cut hides the name server too, and a query that it has taken is never answered.
+class CutOfTheNameServer : public PeerIdentity {
+ protected:
+  CutOfTheNameServer() { EXPECT_NE(time_to_deliver(sender_, sink_), kForever); }
+  void cut_for(Duration time) {
+    cut_both_ways();
+    lookup_time_ = 1h;
+    bed.run_for(time);
+    bed.filter = nullptr;
+  }
+
+  const Sink& sink_ = b.open_sink(kDurable);
+  SendStream& sender_ = open_by_name(kDurable);
+};
+
+TEST_F(CutOfTheNameServer, DelaysNoDataAfterItsRepair) {
+  for (const Duration cut : {2s, 4s, 7s, 28s}) {
+    cut_for(cut);
+    lookup_time_ = 1ms;
+    EXPECT_LT(time_to_deliver(sender_, sink_), 250ms) << to_string(cut);
+  }
+}
+
+TEST_F(CutOfTheNameServer, DelaysNoReceiverThatRestartedMeanwhile) {
+  cut_for(4s);
+  b.restart();
+  lookup_time_ = 1ms;
+  EXPECT_LT(time_to_deliver(sender_, b.open_sink(kDurable)), 1s);
+}
+
+TEST_F(CutOfTheNameServer, FailsNoEndIfThatServerStaysAway) {
+  cut_for(29s);
+  EXPECT_NE(time_to_deliver(sender_, sink_), kForever);
+}
+
+TEST_F(CutOfTheNameServer, FailsNoEndWhileStandbysAreAsked) {
+  cut_for(29500ms);
+  lookup_time_ = 1ms;
+  addresses_ = {b.host.address(), c_.host.address().with_port(1), c_.host.address()};
+  EXPECT_NE(time_to_deliver(sender_, sink_), kForever);
+}
+
 class EphemeralBesideAStandby : public PeerIdentity {
  protected:
   EphemeralBesideAStandby() {
