@@ -22,4 +22,3 @@ These were all reported as hangs or needless failures. Each was examined on pape
 | A Python handler raises after a blocking collective | The caller cannot tell that the call took effect, and a retry would meet the others' next call. |
 | A rank returns after `silence`, without TCP | The others have already failed calls on its account. |
 | A process from an earlier start claims a PyTorch rank, or a rank restarts after the meeting | Nothing tells which of the two is right, and the others already have the first one's address. |
-| A process with a Gloo group aborts at its exit | Gloo's thread frees a tensor while Python ends, as it does without this backend. Putting that thread to sleep would hang the destructor that joins it. |

@@ -8,6 +8,7 @@
 #include "base/arguments.h"
 #include "base/per_process.h"
 #include "bindings.h"
+#include "taketurns_python/daemons.h"
 
 namespace py = pybind11;
 using namespace py::literals;
@@ -39,7 +40,7 @@ void set_log_level(int level) {
 }  // namespace
 
 LogOptions log_to_python() {
-  py::module_::import("taketurns._log").attr("start")();
+  call(py::module_::import("taketurns._log").attr("start"));
   return {.hook = enqueue, .level = LogLevel::debug};
 }
 

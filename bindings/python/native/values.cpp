@@ -1,5 +1,7 @@
 #include "values.h"
 
+#include "taketurns_python/daemons.h"
+
 namespace py = pybind11;
 
 namespace taketurns::python {
@@ -30,12 +32,12 @@ py::object to_python(const Cursor& place) {
   // Every message needs one, so the type is looked up once. The GIL guards it; a static's own lock could deadlock.
   static PyObject* cursor_type = nullptr;
   if (cursor_type == nullptr) cursor_type = value_type("Cursor").release().ptr();
-  return py::handle(cursor_type)(place.messages, place.bytes, place.digest, place.ended, uint64_t{place.issuer});
+  return call(cursor_type, place.messages, place.bytes, place.digest, place.ended, uint64_t{place.issuer});
 }
 
 py::object to_python(const Error& error) {
-  py::object exception =
-      from_errors("BY_CODE").attr("get")(static_cast<int>(error.code()), from_errors("Error"))(text(error.what()));
+  const py::object type = from_errors("BY_CODE").attr("get")(static_cast<int>(error.code()), from_errors("Error"));
+  py::object exception = call(type, text(error.what()));
   py::list ranks;
   for (const int rank : error.failed_ranks()) ranks.append(rank);
   if (!ranks.empty()) exception.attr("failed_ranks") = py::tuple(ranks);
@@ -45,7 +47,7 @@ py::object to_python(const Error& error) {
 py::object to_python(const Record& record) {
   py::dict fields;
   for (const Field& field : record.fields) fields[py::str(field.name)] = ToPython()(field.value);
-  return value_type(record.type)(**fields);
+  return python::apply(value_type(record.type), py::tuple(), fields);
 }
 
 py::list to_python(const std::vector<LogEvent>& events) {
@@ -59,7 +61,8 @@ void set_exception(const py::object& exception) {
 }
 
 void throw_seek_requested() {
-  set_exception(from_errors("SeekRequestedError")("the receiver stands elsewhere: answer seek_request with seek()"));
+  set_exception(
+      call(from_errors("SeekRequestedError"), "the receiver stands elsewhere: answer seek_request with seek()"));
   throw py::error_already_set();
 }
 

@@ -1,26 +1,12 @@
 #include "waiting.h"
 
-#include <unistd.h>
-
 #include "base/arguments.h"
+#include "taketurns_python/daemons.h"
 
 namespace taketurns::python {
 
 void resume(PyThreadState* thread) {
-  // Python ends a daemon thread that wants the GIL after shutdown has begun, by unwinding its stack. That would free
-  // Python objects without the GIL, or abort at a destructor, so the thread sleeps here until the process exits.
-  struct SleepIfUnwound {
-    bool unwound = true;
-    ~SleepIfUnwound() {
-      if (!unwound) return;
-      while (true) pause();
-    }
-  };
-  {
-    SleepIfUnwound guard;
-    PyEval_RestoreThread(thread);
-    guard.unwound = false;
-  }
+  sleep_if_stopped_in([&] { PyEval_RestoreThread(thread); });
   return_dropped_loans();
 }
 

@@ -13,7 +13,6 @@ from typing import Any
 
 from torch.distributed import FileStore, HashStore, TCPStore
 
-from . import extension
 from .notes import Notes
 
 _CHECK_EVERY = 1.0  # Seconds.
@@ -92,7 +91,6 @@ class Guard:
         atexit.register(end)
 
     def _run(self, meeting: str, group: Any, stop: threading.Event) -> None:
-        extension.load().become_helper()
         # The store may end before the job does. And once a rank is lost, a claimant is its successor.
         with contextlib.suppress(RuntimeError, ValueError):
             while not stop.wait(_CHECK_EVERY) and not group.has_failed() and not group.loss_among(range(self._size)):

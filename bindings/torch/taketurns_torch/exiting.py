@@ -30,6 +30,12 @@ def leave_with_this_worker(native: ModuleType) -> None:
         _watch_worker(native, os.getpid())
 
 
+def _leave(native: ModuleType, *, has_failed: bool, will_finalize: bool) -> None:
+    foreign = vars(threading)["_DummyThread"]
+    native.begin_exit([each.native_id or 0 for each in threading.enumerate() if not isinstance(each, foreign)])
+    native.leave_at_exit(has_failed, will_finalize)
+
+
 @functools.cache
 def _watch_worker(native: ModuleType, process: int) -> None:
     """A worker joins its threads last, and then returns its exit code. Only those last steps are profiled."""
@@ -41,7 +47,7 @@ def _watch_worker(native: ModuleType, process: int) -> None:
         sys.setprofile(None)
         _exit.code = code
         if _ends_a_worker(frame.f_back):
-            native.leave_at_exit(code != 0, False)
+            _leave(native, has_failed=code != 0, will_finalize=False)
             sys.stdout.flush()  # A callback may have written since.
             sys.stderr.flush()
 
@@ -74,7 +80,7 @@ class _AfterExitHandlers:
             return  # It has left its groups already. A new worker also drops its parent's handlers from there.
         # Python keeps any other exception that ends it in sys.last_value.
         has_failed = _exit.code not in (None, 0) or hasattr(sys, "last_value")
-        self._native.leave_at_exit(has_failed, caller is None)
+        _leave(self._native, has_failed=has_failed, will_finalize=caller is None)
 
 
 def _watch_for_system_exit(native: ModuleType) -> None:

@@ -30,7 +30,6 @@ def watch() -> None:
 
 
 def _serve(interrupts: int) -> None:
-    extension.load().become_helper()
     while os.read(interrupts, 256):
         # Another handler may not raise, and then the collective must outlast the first Ctrl-C.
         if signal.getsignal(signal.SIGINT) is signal.default_int_handler or extension.load().is_ctrl_c_repeated():

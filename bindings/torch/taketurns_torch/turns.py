@@ -186,7 +186,6 @@ def _await_end(turn: Turn) -> None:
 
 
 def _serve(turns: queue.SimpleQueue[Callable[[], None] | None]) -> None:
-    extension.load().become_helper()
     torch.set_grad_enabled(False)  # As in a hook.
     _this_thread.runs_turns = True
     while run := turns.get():

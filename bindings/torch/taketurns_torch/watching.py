@@ -7,8 +7,6 @@ from collections.abc import Callable
 from concurrent.futures import Future, wait
 from typing import TypeVar
 
-from . import extension
-
 Result = TypeVar("Result")
 
 CHECK_EVERY = 0.05  # Seconds.
@@ -18,10 +16,8 @@ _LAST_MESSAGES = 0.5  # A rank may have done its part, and then exited.
 def watched(step: Callable[[], Result], check: Callable[[], None], stop: Callable[[BaseException], None]) -> Result:
     """Runs `step` on a thread of its own. If `check` or a signal raises first, `stop` should make it end."""
     outcome: Future[Result] = Future()
-    native = extension.load()
 
     def run() -> None:
-        native.become_helper()
         try:
             outcome.set_result(step())
         except Exception as error:

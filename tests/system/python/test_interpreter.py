@@ -58,6 +58,29 @@ time.sleep(0.1)
     assert (result.returncode, result.stderr) == (0, "")
 
 
+@pytest.mark.parametrize("call", ["endpoint.statistics()", "receiver.committed"])
+def test_the_interpreter_exits_cleanly_past_a_daemon_thread_that_is_building_a_result(call):
+    script = f"""
+import sys
+class SlowToDie:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.2)
+time.keeps_shutdown_going = SlowToDie()
+def stay_in_a_constructor(frame, event, _):
+    while event == "call" and frame.f_code.co_name in ("__init__", "__new__", "<lambda>"):
+        has_come.set()
+        time.sleep(0.001)
+def call():
+    sys.setprofile(stay_in_a_constructor)
+    {call}
+has_come = threading.Event()
+threading.Thread(target=call, daemon=True).start()
+assert has_come.wait(60)
+"""
+    result = run("-c", SETUP + script)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
 def test_a_forked_child_leaves_its_parents_endpoints_alone(tmp_path):
     script = f"""
 import os, sys

@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 import types
+import weakref
 from datetime import timedelta
 
 import pytest
@@ -78,6 +79,55 @@ def come_back_for_the_gil_at_exit():
 
 def test_a_daemon_thread_may_return_from_a_call_as_python_ends():
     ranks.run(come_back_for_the_gil_at_exit, 2)
+
+
+def be_elsewhere_at_exit(place):
+    def stay(*_):
+        has_come.set()
+        while True:
+            store.check(["key"]) if place == "before the first call" else time.sleep(0.001)
+
+    dist.init_process_group("taketurns")
+    store, has_come, future = dist.HashStore(), threading.Event(), torch.futures.Future()
+    future.add_done_callback(stay)
+    native = taketurns_torch.extension.load()
+    ways = {
+        "before the first call": stay,
+        "in a callback": lambda: future.set_result(None),
+        "before a hook's collective": lambda: (native.call_before_collectives(stay), dist.barrier()),
+    }
+    threading.Thread(target=ways[place], daemon=True).start()
+    has_come.wait()
+    sys.modules["__main__"].finalizer = SlowFinalizer()
+
+
+@pytest.mark.parametrize("place", ["before the first call", "in a callback", "before a hook's collective"])
+def test_a_daemon_thread_may_be_anywhere_as_python_ends(place):
+    ranks.run(be_elsewhere_at_exit, 1, place)
+
+
+def exit_while_gloo_frees_a_tensor():
+    def free_slowly():
+        is_freeing.set()
+        end = time.thread_time() + 0.05
+        while time.thread_time() < end:
+            pass
+
+    dist.init_process_group("taketurns")
+    group, is_freeing, values = dist.new_group(backend="gloo"), threading.Event(), torch.ones(1)
+    if dist.get_rank() == 1:
+        hear("dropped")
+        return dist.all_reduce(values, group=group)
+    weakref.finalize(memory := values.numpy(), free_slowly)
+    dist.all_reduce(torch.from_numpy(memory), group=group, async_op=True)
+    del memory
+    tell("dropped")
+    assert is_freeing.wait(60)
+    sys.modules["__main__"].finalizer = SlowFinalizer()
+
+
+def test_gloos_thread_may_be_freeing_a_tensor_at_exit():
+    ranks.run(exit_while_gloo_frees_a_tensor, 2)
 
 
 def call_on_a_thread_before_a_finalizer():

@@ -11,6 +11,7 @@
 #include "base/per_process.h"
 #include "base/prepare_to_throw.h"
 #include "base/steady_condition.h"
+#include "ending.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -86,6 +87,7 @@ class Pool {
   void serve() {
     pthread_setname_np(pthread_self(), "taketurns-done");
     prepare_to_throw();
+    count_as_daemon();
     std::unique_lock lock(mutex_);
     pthread_sigmask(SIG_SETMASK, &signal_mask_, nullptr);
     while (true) {

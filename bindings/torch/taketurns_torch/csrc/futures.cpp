@@ -3,6 +3,7 @@
 #include <ATen/ThreadLocalState.h>
 #include <c10/util/ScopeExit.h>
 #include <pybind11/stl.h>
+#include <taketurns_python/daemons.h>
 
 #include "completer.h"
 #include "work.h"
@@ -13,19 +14,20 @@ namespace {
 /// It goes past the backend's own wrapper, in which a signal handler could run.
 bool is_done(const pybind11::object& future) {
   const pybind11::object done = future.attr("done");
-  return (pybind11::hasattr(done, "__wrapped__") ? done.attr("__wrapped__")(future) : done()).cast<bool>();
+  if (!pybind11::hasattr(done, "__wrapped__")) return python::call(done).cast<bool>();
+  return python::call(done.attr("__wrapped__"), future).cast<bool>();
 }
 
 pybind11::tuple call_noting_sources(const pybind11::function& get_future, const pybind11::object& work) {
   Work::FutureRequests requests;
-  const pybind11::object future = get_future(work);
+  const pybind11::object future = python::call(get_future, work);
   return pybind11::make_tuple(future, requests.sources());
 }
 
 pybind11::object run_callback(Callback& callback, const pybind11::object& function, const pybind11::object& future) {
   callback.begin();
   const auto guard = c10::make_scope_exit([&] { callback.end(); });
-  return function(future);
+  return python::call(function, future);
 }
 
 void await_together(const std::vector<Source>& sources) {
@@ -62,7 +64,6 @@ void await_callbacks(Task& task, const pybind11::object& future) {
 /// Python code, and so no signal handler.
 pybind11::object wait_for_future(const pybind11::function& own_wait, const pybind11::object& future,
                                  std::vector<Source> sources) {
-  const SleepsAtExit sleeps;
   if (sources.size() > 1) await_together(sources);
   if (sources.empty()) sources.emplace_back();  // Any callback may be the one to complete a program's own future.
   for (const Source& source : sources) {
@@ -91,7 +92,7 @@ void bind_futures(pybind11::module_& module) {
       .def(pybind11::init<>())
       .def("run", [](const at::ThreadLocalState& state, const pybind11::function& function) {
         const at::ThreadLocalStateGuard guard(state);
-        return function();
+        return python::call(function);
       });
   module.def("call_noting_sources", call_noting_sources);
   module.def("wait_for_future", wait_for_future);

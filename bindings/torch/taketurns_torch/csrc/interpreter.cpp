@@ -1,20 +1,18 @@
 #include "interpreter.h"
 
 #include <taketurns_python/ctrl_c.h>
+#include <taketurns_python/daemons.h>
 #include <torch/csrc/Exceptions.h>
 #include <torch/csrc/autograd/graph_task.h>
 #include <unistd.h>
 
 #include <atomic>
-#include <cstdlib>
-#include <exception>
 
 #include "thread_id.h"
 
 namespace taketurns::pytorch {
 namespace {
 
-std::atomic<pid_t> exiting_thread = 0;
 std::atomic<pid_t> announcing_process = 0;  // A forked child's signals are not its parent's.
 std::atomic<int> announcements = -1;
 std::atomic<bool> is_interrupted = false;
@@ -28,16 +26,6 @@ struct {
   Duration length;
   Time last_seen;
 } last_wait;
-
-thread_local int reasons_to_sleep = 0;
-std::atomic<std::terminate_handler> usual_termination = &std::abort;
-
-/// Before 3.14, an ending Python unwinds any thread that asks for the GIL. In pybind11 that meets a destructor, and
-/// would abort the process. The thread then sleeps instead, as all threads do from 3.14 on.
-void sleep_or_terminate() {
-  while (reasons_to_sleep > 0 && is_exiting_elsewhere() && !std::current_exception()) pause();
-  usual_termination.load()();
-}
 
 void on_interrupt(int number) {
   pythons_handler.load()(number);
@@ -88,8 +76,12 @@ void before_a_collective(const std::string& group) {
   if (before_collectives == nullptr || interpreter_has_ended()) return;
   const pybind11::gil_scoped_acquire gil;
   const auto function = pybind11::reinterpret_borrow<pybind11::object>(before_collectives);  // It may replace itself.
-  if (!pybind11::reinterpret_steal<pybind11::object>(PyObject_CallFunction(function.ptr(), "s", group.c_str())))
+  try {
+    python::call(function, group);
+  } catch (pybind11::error_already_set& error) {
+    error.restore();
     throw_raised();
+  }
 }
 
 bool wait_interruptibly(const Awaited& awaited, Duration limit) {
@@ -106,20 +98,6 @@ Duration length_of_recent_wait() {
   const bool is_recent = std::chrono::steady_clock::now() - last_wait.last_seen < std::chrono::seconds(1);
   return is_recent ? last_wait.length : Duration(0);
 }
-
-SleepsAtExit::SleepsAtExit() { ++reasons_to_sleep; }
-
-SleepsAtExit::~SleepsAtExit() { --reasons_to_sleep; }
-
-void become_helper() { ++reasons_to_sleep; }
-
-void begin_exit() {
-  if (exiting_thread.exchange(thread_id()) == 0) usual_termination = std::set_terminate(sleep_or_terminate);
-}
-
-bool is_exiting_elsewhere() { return exiting_thread != 0 && exiting_thread != thread_id(); }
-
-bool interpreter_has_ended() { return Py_IsInitialized() == 0; }
 
 // Only some of PyTorch's calls, in some versions, tell the backend. So this reads the caller's frame.
 bool is_in_blocking_call() {

@@ -6,6 +6,8 @@
 
 #include <functional>
 
+#include "ending.h"
+
 namespace taketurns::pytorch {
 
 /// Waits this long at most for something, and returns whether it has happened.
@@ -16,23 +18,7 @@ bool wait_interruptibly(const Awaited& awaited, Duration limit);
 /// How long the main thread was in such a wait, if that has only just ended.
 Duration length_of_recent_wait();
 
-/// While one exists, its thread sleeps for ever if it comes back for the GIL of an interpreter that is ending.
-struct SleepsAtExit {
-  SleepsAtExit();
-  SleepsAtExit(const SleepsAtExit&) = delete;
-  SleepsAtExit& operator=(const SleepsAtExit&) = delete;
-  ~SleepsAtExit();
-};
-using WithoutGil = pybind11::call_guard<SleepsAtExit, pybind11::gil_scoped_release>;
-/// The same for the rest of this thread's life. It serves the backend, and may be left inside a call of PyTorch's.
-void become_helper();
-
-/// Says that this thread has begun to end the interpreter.
-void begin_exit();
-/// Whether another thread has.
-bool is_exiting_elsewhere();
-/// After that, a tensor must not be freed on another thread, nor a callback run.
-bool interpreter_has_ended();
+using WithoutGil = pybind11::call_guard<pybind11::gil_scoped_release>;
 
 /// Whether this thread runs signal handlers, and is in one of torch.distributed's functions that is about to wait for
 /// the call that it is making. It is false under backward(), where DDP must not be kept waiting for the GIL.

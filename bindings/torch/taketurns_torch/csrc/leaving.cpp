@@ -24,10 +24,6 @@ constexpr Duration kUsualGoodbye = std::chrono::milliseconds(100);
 /// Callbacks may start collectives whose callbacks start more, for ever. Leaving follows such a chain this far.
 constexpr int kMaxGenerations = 16;
 
-/// Python aborts if it ends while another thread is returning from a call. This lets one get to its next call or wait,
-/// where it stays.
-constexpr Duration kTimeToStopCalling = std::chrono::milliseconds(100);
-
 constexpr Duration kIdleCheck = std::chrono::milliseconds(50);
 
 std::atomic<bool> has_other_thread_called = false;
@@ -162,7 +158,6 @@ void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups
     const bool lingers = (stays_open || has_collectives_under_way(*group)) && can_linger(*group);
     lingers ? Lingering::add(group, stays_open) : group->close();
   }
-  if (will_finalize && has_other_thread_called) std::this_thread::sleep_for(kTimeToStopCalling);
 }
 
 }  // namespace
@@ -195,7 +190,6 @@ void abandon(const std::shared_ptr<SharedGroup>& group) {
 
 void leave_at_exit(bool has_failed, bool will_finalize) {
   const std::vector<std::shared_ptr<SharedGroup>> groups = SharedGroup::all();
-  begin_exit();
   follow_interrupts();
   std::exception_ptr interruption;
   try {
@@ -213,6 +207,7 @@ void leave_at_exit(bool has_failed, bool will_finalize) {
   }
   wait_interruptibly(&Completer::is_idle_within, kForever);
   flush_log(kUsualGoodbye);
+  if (will_finalize) let_threads_settle();
   if (interruption) std::rethrow_exception(interruption);
 }
 

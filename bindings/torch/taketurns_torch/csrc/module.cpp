@@ -1,8 +1,8 @@
 // What the Python half of the backend calls.
-#include <pybind11/functional.h>
 #include <pybind11/stl.h>
 #include <taketurns/fields.h>
 #include <taketurns/prometheus.h>
+#include <taketurns_python/daemons.h>
 #include <torch/csrc/Exceptions.h>
 #include <torch/csrc/autograd/python_variable.h>
 #include <torch/csrc/distributed/c10d/GroupRegistry.hpp>
@@ -93,9 +93,13 @@ std::unique_ptr<Carrier> carry(const c10::intrusive_ptr<Backend>& backend) {
 
 std::unique_ptr<Carrier> change(SharedGroup& last, std::vector<int> excluded, int newcomers,
                                 std::optional<double> patience, bool ends_other_groups,
-                                const std::function<void(bool)>& release_gloo) {
+                                const py::function& release_gloo) {
   const ChangeOptions options{std::move(excluded), newcomers, patience ? from_seconds(*patience) : kForever};
-  return carry(Backend::follow(last, {options, ends_other_groups, std::cref(release_gloo)}));
+  const auto release = [&](bool has_fault) {
+    const py::gil_scoped_acquire gil;
+    python::call(release_gloo, has_fault);
+  };
+  return carry(Backend::follow(last, {options, ends_other_groups, release}));
 }
 
 std::unique_ptr<Carrier> join_running(const std::shared_ptr<GroupEndpoint>& endpoint, const std::string& member,
@@ -236,7 +240,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
 #ifdef C10D_BACKEND_HAS_RECONFIGURE
   module.def("unconfigured", unconfigured, without_gil);
 #endif
-  module.def("become_helper", become_helper);
+  module.def("begin_exit", begin_exit);
   module.def("leave_at_exit", leave_at_exit, without_gil);
 }
 
