@@ -1,12 +1,7 @@
 #include "path/destination.h"
 
-#include <fmt/format.h>
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <utility>
-
-#include "base/host_and_port.h"
 
 namespace taketurns {
 namespace {
@@ -30,23 +25,14 @@ constexpr Duration kInvitationDelay = 150ms;
 }  // namespace
 
 Destination::Destination(Clock& clock, Network& network, const Peer& peer, std::function<void()> on_moved)
-    : clock_(clock), network_(network), on_moved_(std::move(on_moved)), search_(clock, [this] { search(); }) {
-  if (const auto* address = std::get_if<Address>(&peer)) {
-    address_ = given_ = *address;
-  } else {
-    name_ = std::get<std::string>(peer);
-  }
+    : clock_(clock),
+      name_(network, std::holds_alternative<std::string>(peer) ? std::get<std::string>(peer) : std::string()),
+      on_moved_(std::move(on_moved)),
+      search_(clock, [this] { search(); }) {
+  if (const auto* address = std::get_if<Address>(&peer)) address_ = given_ = *address;
 }
 
-std::string Destination::describe() const {
-  if (name_.empty()) return to_string(*address_);
-  if (candidates_.empty() || is_unknown_name_) {
-    return fmt::format("{} ({})", name_, lookup_failure_.empty() ? "its lookup has not ended" : lookup_failure_);
-  }
-  std::vector<std::string> addresses(candidates_.size());
-  std::ranges::transform(candidates_, addresses.begin(), [](const Address& address) { return to_string(address); });
-  return fmt::format("{} ({})", name_, fmt::join(addresses, ", "));
-}
+std::string Destination::describe() const { return given_ ? to_string(address_.value()) : name_.describe(); }
 
 void Destination::on_unanswered() {
   if (name_.empty() || silent_since_) return;
@@ -59,81 +45,91 @@ void Destination::on_unanswered() {
 
 void Destination::on_challenged() {
   next_move_ = std::max(next_move_, clock_.now() + kAttemptTime.second);
-  if (clock_.now() < seeks_standby_until_ && address_ != answered_) seeks_standby_until_ = next_move_;
+  if (is_in(Visit::Phase::seeking) && address_ != answered_) visit_.until = next_move_;
 }
 
 void Destination::on_answered(const Address& address) {
   invited_to_.reset();
   if (!silent_since_ && answered_ == address && (!given_ || address_ == address)) return;
   // Whatever silenced the peer may have taken the query too, and a resolver repeats that only after seconds.
-  if (silent_since_ && lookup_began_ >= *silent_since_) lookup_ = {};
+  if (silent_since_ && name_.last_began() >= *silent_since_) name_.drop_lookup();
   silent_since_.reset();
-  if (const std::optional<Address> left = std::exchange(answered_, address); left != address) {
-    if (clock_.now() < seeks_standby_until_) {
-      visited_from_ = left;
-      visit_ends_ = clock_.now() + kMaxVisit * std::ssize(candidates_);
-    }
-    if (visited_from_ == address) visit_ends_ = Time::min();
-    tries_others_until_ = seeks_standby_until_ = Time::min();
-    owes_visits_ = false;
-  }
+  if (const std::optional<Address> left = std::exchange(answered_, address); left != address) on_session_moved(left);
   if (!is_searching() && std::exchange(address_, address) != address) on_moved_();
+}
+
+void Destination::on_session_moved(const std::optional<Address>& from) {
+  tries_others_until_ = Time::min();
+  if (is_in(Visit::Phase::seeking)) {
+    visit_ = {Visit::Phase::away, clock_.now() + kMaxVisit * std::ssize(name_.addresses()), from};
+  } else if (!is_visiting() || visit_.from == answered_) {
+    visit_ = {};
+  }
 }
 
 // The flow's first lookup has only just ended, unless there was time for a second.
 void Destination::on_new_responder() {
   aliases_.clear();
-  if (answered_ || lookups_ > 1) responder_since_ = clock_.now();
+  if (answered_ || name_.lookups() > 1) responder_since_ = clock_.now();
 }
 
 bool Destination::vouches(Time opened, Duration patience) {
   if (name_.empty()) return true;
   const Time now = clock_.now();
   const Duration interval = is_confirmed() ? kLookupInterval.second : kLookupInterval.first;
-  if (!lookup_.valid() && (lookup_began_ < std::max(responder_since_, doubted_at_) || lookup_ended_ < opened ||
-                           lookup_ended_ <= now - interval)) {
+  if (!name_.is_being_looked_up() && (name_.last_began() < std::max(responder_since_, doubted_at_) ||
+                                      name_.last_ended() < opened || name_.last_ended() <= now - interval)) {
     next_lookup_ = now;
     take_lookup(now);
     search_.set_now();
   }
-  if (!lists(answered_)) {
+  if (!name_.lists(answered_)) {
     if (std::exchange(stream_waits_until_, now + kLookupInterval.second) <= now) search_.set_now();
     return false;
   }
-  if (asked_as_of_ < doubted_at_ && now - doubted_at_ < patience) return false;
+  if (name_.asked_as_of() < doubted_at_ && now - doubted_at_ < patience) return false;
   if (seeks_standby()) return false;
-  if (!is_confirmed()) return !is_unknown_name_ && now - responder_since_ >= patience;
-  return lookup_ended_ >= opened || now - lookup_began_ >= std::min(patience, kPatienceWithKnownResponder);
+  if (!is_confirmed()) return !name_.is_unknown() && now - responder_since_ >= patience;
+  return name_.last_ended() >= opened || now - name_.last_began() >= std::min(patience, kPatienceWithKnownResponder);
+}
+
+void Destination::visit_others() {
+  if (!is_in(Visit::Phase::seeking) && !is_visiting()) visit_ = {Visit::Phase::owed, kNever};
 }
 
 // The first that answers gets the Offers. If it takes none, try_others() leads on through the rest, and back.
 bool Destination::seeks_standby() {
-  if (!silent_since_ && std::exchange(owes_visits_, false) && has_other_addresses()) {
-    aliases_.clear();
-    attempt_time_ = kAttemptTime.first;
-    next_move_ = clock_.now();
-    seeks_standby_until_ = next_move_ + 2 * attempt_time_ * (std::ssize(candidates_) - 1);
-    search_.set_now();
+  if (!is_in(Visit::Phase::owed)) return is_in(Visit::Phase::seeking);
+  const auto others = std::ssize(name_.addresses()) - 1;
+  if (silent_since_) return others > 0;
+  if (others == 0) {
+    visit_ = {};
+    return false;
   }
-  return (owes_visits_ && has_other_addresses()) || clock_.now() < seeks_standby_until_;
+  aliases_.clear();
+  attempt_time_ = kAttemptTime.first;
+  next_move_ = clock_.now();
+  visit_ = {Visit::Phase::seeking, next_move_ + 2 * attempt_time_ * others};
+  search_.set_now();
+  return true;
 }
 
 void Destination::on_same_responder(const Address& address) {
   if (!may_lead_to_another(address)) return;
   aliases_.push_back(address);
-  if (clock_.now() >= seeks_standby_until_) return;
-  if (std::ranges::none_of(candidates_, [this](const Address& other) { return may_lead_to_another(other); }))
-    seeks_standby_until_ = Time::min();
+  if (!is_in(Visit::Phase::seeking)) return;
+  if (std::ranges::none_of(name_.addresses(), [this](const Address& other) { return may_lead_to_another(other); }))
+    visit_ = {};
   if (address_ == address) next_move_ = clock_.now();
   search_.set_now();
 }
 
 bool Destination::may_lead_to_another(const Address& address) const {
-  return lists(address) && address != answered_ && std::ranges::find(aliases_, address) == aliases_.end();
+  return name_.lists(address) && address != answered_ && std::ranges::find(aliases_, address) == aliases_.end();
 }
 
 void Destination::try_others(Duration time) {
-  if (candidates_.size() < 2) return;
+  if (name_.addresses().size() < 2) return;
   tries_others_until_ = clock_.now() + time;
   search_.set_now();
 }
@@ -153,7 +149,7 @@ std::optional<Address> Destination::fallback() const {
     const std::optional<Address>& other = follows ? invited_to_ : given_;
     return other != address_ && clock_.now() >= next_move_ ? other : std::nullopt;
   }
-  return silent_since_ && address_ != answered_ && lists(answered_) ? answered_ : std::nullopt;
+  return silent_since_ && address_ != answered_ && name_.lists(answered_) ? answered_ : std::nullopt;
 }
 
 void Destination::return_to_fallback() {
@@ -164,62 +160,43 @@ void Destination::return_to_fallback() {
   on_moved_();
 }
 
-bool Destination::lists(const std::optional<Address>& address) const {
-  return std::ranges::find(candidates_, address) != candidates_.end();
-}
-
 bool Destination::is_searching() const {
-  return silent_since_ || clock_.now() < seeks_standby_until_ ||
-         clock_.now() < (lists(answered_) ? tries_others_until_ : stream_waits_until_);
+  return silent_since_ || is_in(Visit::Phase::seeking) ||
+         clock_.now() < (name_.lists(answered_) ? tries_others_until_ : stream_waits_until_);
 }
 
 void Destination::search() {
   const Time now = clock_.now();
   const std::optional<Address> before = address_;
-  if (lookup_.valid() || is_searching()) take_lookup(now);
+  if (name_.is_being_looked_up() || is_searching()) take_lookup(now);
   poll_interval_ = std::min(2 * poll_interval_, kPollInterval.second);
-  if (lookup_.valid()) search_.set(now + poll_interval_);
+  if (name_.is_being_looked_up()) search_.set(now + poll_interval_);
   if (is_searching()) {
-    if (!candidates_.empty() && (now >= next_move_ || !lists(address_))) try_next_address(now);
-    search_.set_by(std::min(lookup_.valid() ? kNever : next_lookup_, candidates_.empty() ? kNever : next_move_));
+    if (!name_.addresses().empty() && (now >= next_move_ || !name_.lists(address_))) try_next_address(now);
+    search_.set_by(
+        std::min(name_.is_being_looked_up() ? kNever : next_lookup_, name_.addresses().empty() ? kNever : next_move_));
   } else {
     address_ = answered_;
   }
   if (address_ != before) on_moved_();
 }
 
-// If a lookup fails, the earlier addresses are kept, because name servers have outages too.
 void Destination::take_lookup(Time now) {
-  try {
-    if (!lookup_.valid()) {
-      if (now < next_lookup_) return;
-      ++lookups_;
-      lookup_began_ = now;
-      lookup_ = network_.look_up(name_);
-      poll_interval_ = kPollInterval.first;
-    }
-    if (lookup_.wait_for(0s) != std::future_status::ready) return;
-    std::vector<Address> found = lookup_.get();
-    // Name servers rotate their answers. Adopting each new order could skip an address for ever.
-    if (!std::ranges::is_permutation(found, candidates_)) candidates_ = std::move(found);
-    candidates_as_of_ = lookup_began_;
-    is_unknown_name_ = false;
-  } catch (const std::runtime_error& error) {
-    lookup_failure_ = error.what();
-    is_unknown_name_ |= dynamic_cast<const UnknownName*>(&error) != nullptr;
+  if (!name_.is_being_looked_up() && now >= next_lookup_) {
+    name_.begin_lookup(now);
+    poll_interval_ = kPollInterval.first;
   }
-  lookup_ended_ = now;
-  asked_as_of_ = lookup_began_;
+  if (!name_.take_result(now)) return;
   next_lookup_ = now + lookup_interval_;
   lookup_interval_ = std::min(2 * lookup_interval_, kLookupInterval.second);
 }
 
 void Destination::try_next_address(Time now) {
-  auto next = std::ranges::find(candidates_, address_);
-  if (next != candidates_.end() && ++next == candidates_.end()) {
+  auto next = std::ranges::find(name_.addresses(), address_);
+  if (next != name_.addresses().end() && ++next == name_.addresses().end()) {
     attempt_time_ = std::min(2 * attempt_time_, kAttemptTime.second);
   }
-  address_ = next != candidates_.end() ? *next : candidates_.front();
+  address_ = next != name_.addresses().end() ? *next : name_.addresses().front();
   next_move_ = now + attempt_time_;
 }
 

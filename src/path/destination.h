@@ -1,6 +1,6 @@
 #pragma once
 
-#include "platform/platform.h"
+#include "path/peer_name.h"
 #include "platform/timer.h"
 
 namespace taketurns {
@@ -30,27 +30,26 @@ class Destination {
   /// The same responder is back after a long absence. The name vouches for it once a new lookup has ended.
   void doubt() { doubted_at_ = clock_.now(); }
   /// After that lookup, the name's other addresses are visited first, since a standby may have taken over.
-  void visit_others() { owes_visits_ = true; }
+  void visit_others();
   /// The session's own responder has answered at this address, so no standby is there.
   void on_same_responder(const Address& address);
   /// Whether the name lists this address, and the session's responder is not known to be there.
   bool may_lead_to_another(const Address& address) const;
-  bool has_other_addresses() const { return candidates_.size() > 1; }
   /// Whether the session has left a responder that still answers, for such a visit.
-  bool is_visiting() const { return clock_.now() < visit_ends_; }
+  bool is_visiting() const { return is_in(Visit::Phase::away); }
 
   /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
   /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
   bool vouches(Time opened, Duration patience);
   bool has_name() const { return !name_.empty(); }
   /// Whether a lookup has listed the session's address since its responder first answered, if there is a name.
-  bool is_confirmed() const { return candidates_as_of_ >= responder_since_ || !has_name(); }
+  bool is_confirmed() const { return name_.addresses_as_of() >= responder_since_ || !has_name(); }
   /// The session's endpoint answers none of the streams, so another of the name's addresses may be the peer's. They
   /// are tried for `time`, or until stay().
   void try_others(Duration time);
   void stay();
   /// Whether the session's address is still among the name's, and only try_others() has led away from it.
-  bool is_trying_others() const { return is_leaving() && lists(answered_); }
+  bool is_trying_others() const { return is_leaving() && name_.lists(answered_); }
   /// Whether address() is tried although the session is answered.
   bool is_leaving() const { return !silent_since_ && address_ != answered_; }
 
@@ -63,7 +62,21 @@ class Destination {
   void return_to_fallback();
 
  private:
-  bool lists(const std::optional<Address>& address) const;
+  struct Visit {
+    enum class Phase : uint8_t {
+      none,
+      owed,     // It begins once the name has been resolved again.
+      seeking,  // The other addresses are greeted.
+      away,     // The session is with a standby.
+    };
+
+    Phase phase = Phase::none;
+    Time until;  // The phase ends by itself then, since nobody may answer, or the first responder may die.
+    std::optional<Address> from;
+  };
+
+  bool is_in(Visit::Phase phase) const { return visit_.phase == phase && clock_.now() < visit_.until; }
+  void on_session_moved(const std::optional<Address>& from);
   bool is_searching() const;
   bool seeks_standby();
   void search();
@@ -71,8 +84,7 @@ class Destination {
   void try_next_address(Time now);
 
   Clock& clock_;
-  Network& network_;
-  std::string name_;  // HOST:PORT. Empty if the peer was given by its address.
+  PeerName name_;
   std::optional<Address> address_;
   std::optional<Address> answered_;
   std::vector<Address> aliases_;  // The session's responder has answered at these too.
@@ -85,20 +97,7 @@ class Destination {
   Time doubted_at_ = Time::min();
   Time stream_waits_until_ = Time::min();
   Time tries_others_until_ = Time::min();
-  bool owes_visits_ = false;
-  Time seeks_standby_until_ = Time::min();
-  std::optional<Address> visited_from_;
-  Time visit_ends_ = Time::min();  // Sooner if the session is back there. That responder may die meanwhile.
-
-  std::vector<Address> candidates_;
-  std::future<std::vector<Address>> lookup_;
-  int lookups_ = 0;
-  Time lookup_began_ = Time::min();
-  Time lookup_ended_ = Time::min();
-  Time asked_as_of_ = Time::min();       // When the last lookup that has ended began.
-  Time candidates_as_of_ = Time::min();  // When the lookup that gave them began.
-  std::string lookup_failure_;
-  bool is_unknown_name_ = false;
+  Visit visit_;
   Duration poll_interval_{};
   Duration lookup_interval_{};
   Duration attempt_time_{};
