@@ -198,13 +198,17 @@ void OutboundFlow::try_port(PortIndex port) {
 
 bool OutboundFlow::may_offer(Duration age, Duration patience) {
   const Time now = context_.clock.now();
-  if (session_ != nullptr && age >= kReviewInterval && now >= next_review_) {
-    next_review_ = now + kReviewInterval;
+  const bool is_vouched_for = name_vouches(now - age, patience);
+  if (session_ == nullptr || age < kReviewInterval) return is_vouched_for;
+  // An endpoint gets its whole interval once it can be asked.
+  const bool is_due = is_vouched_for && now >= next_review_;
+  if (is_due || !is_vouched_for) next_review_ = now + kReviewInterval;
+  if (is_due) {
     bool has_answer = false;
     outboxes_.for_each([&](const Outbox& outbox) { has_answer |= outbox.has_answer(); });
     if (!has_answer) destination_.try_others(2 * kReviewInterval);
   }
-  return name_vouches(now - age, patience);
+  return is_vouched_for;
 }
 
 // An endpoint may send to itself, directly or through a forwarded port. In the second case its Hellos come from other

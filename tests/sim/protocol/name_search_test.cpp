@@ -1,0 +1,97 @@
+// Random outages that are shorter than the timeout, between a sender and a receiver whose name lists other addresses
+// too.
+#include <fmt/format.h>
+
+#include "base/random.h"
+#include "promises/seeds.h"
+#include "protocol/named_peer.h"
+
+namespace taketurns {
+namespace {
+
+class Outages : NamedPeer {
+ public:
+  explicit Outages(uint64_t seed) : random_(seed) {
+    if (random_.chance(0.5)) c_.open_sink({}, "ephemeral");
+    open("durable", kDurable);
+    open("ephemeral", {});
+    deliver_all("at the start");
+  }
+
+  void play() {
+    for (int round = 0; round < 6 && !testing::Test::HasFailure(); ++round) {
+      list_addresses();
+      const std::string outage = play_outage();
+      bed.run_for(random_.up_to(1500ms));
+      // The next outage then meets a visit or a search that is under way.
+      if (random_.chance(0.3)) play_outage(3s);
+      deliver_all(outage);
+      if (!testing::Test::HasFailure() && random_.chance(0.2)) restart_receiver();
+    }
+  }
+
+ private:
+  void open(const std::string& name, const StreamOptions& options) {
+    sinks_.push_back(&b.open_sink(options, name));
+    open_by_name(options, name);
+  }
+
+  void restart_receiver() {
+    b.host.kill();
+    bed.run_for(random_.up_to(12s));
+    b.restart();
+    senders_.resize(1);
+    sinks_ = {&b.open_sink(kDurable, "durable")};
+    ASSERT_NE(time_to_deliver(*senders_[0], *sinks_[0], 1min), kForever) << "after a restart";
+  }
+
+  void list_addresses() {
+    addresses_ = {b.host.address()};
+    for (const Address& other : {c_.host.address(), d_.host.address(), c_.host.address().with_port(1)}) {
+      if (random_.chance(0.5)) addresses_.insert(addresses_.begin() + random_.below(addresses_.size() + 1), other);
+    }
+  }
+
+  std::string play_outage(Duration longest = 12s) {
+    const Duration length = random_.up_to(longest);
+    const uint64_t kind = random_.below(6);
+    if (kind == 0 || kind == 2) a.host.pause();
+    if (kind == 1 || kind == 2) b.host.pause();
+    if (kind >= 3) {
+      bed.filter = [this, kind](const sim::Datagram& packet) {
+        return kind != 3 && (kind == 4 ? packet.to : packet.from) != b.host.id();
+      };
+    }
+    if (random_.chance(0.3)) lookup_time_ = 5s;
+    bed.run_for(length);
+    bed.filter = nullptr;
+    for (Machine* machine : {&a, &b}) machine->host.resume();
+    lookup_time_ = random_.chance(0.2) ? random_.up_to(2s) : Duration(1ms);
+    return fmt::format("after {} of outage {}, with {} addresses", to_string(length), kind, addresses_.size());
+  }
+
+  void deliver_all(const std::string& when) {
+    if (random_.chance(0.3)) open(fmt::format("later-{}", ++opened_), {.durable = random_.chance(0.5)});
+    for (size_t index = 0; index < senders_.size(); ++index) {
+      SendStream& sender = *senders_[index];
+      ASSERT_FALSE(sender.status().error) << sender.status().error->what() << ' ' << when;
+      ASSERT_NE(time_to_deliver(sender, *sinks_[index], 1min), kForever) << sender.status().name << ' ' << when;
+    }
+  }
+
+  Random random_;
+  int opened_ = 0;
+  Machine& d_ = bed.add_machine();
+  std::vector<const Sink*> sinks_;
+};
+
+TEST(NameSearch, NoStreamFailsWhileItsReceiverLives) {
+  for (const uint64_t seed : seeds(100)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Outages(seed).play();
+    if (HasFailure()) break;
+  }
+}
+
+}  // namespace
+}  // namespace taketurns
