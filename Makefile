@@ -11,19 +11,24 @@ export BUILD JOBS PYTHON WHEEL_TOOLCHAIN
 
 OLDEST_TORCH = $(shell sed -n 's/^OLDEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
 NEWEST_TORCH = $(shell sed -n 's/^NEWEST = "\(.*\)"/\1/p' bindings/torch/taketurns_torch/compiler.py)
+# The first PyTorch with `_reconfigure`.
+NEXT_TORCH = 2.14
 TORCH_PYTHON ?= $(BUILD)/torch-$(NEWEST_TORCH)/bin/python
 
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 CONFIGURE_TESTS = $(CONFIGURE) -DTAKETURNS_TESTS=ON -DTAKETURNS_PRECOMPILE=ON
 # LONG=1 adds the independent checks. BESIDE names other build folders, whose tests then share the schedule.
 CTEST = TORCH_PYTHON=$(abspath $(wildcard $(TORCH_PYTHON))) BESIDE='$(abspath $(BESIDE))' \
-  ctest --output-on-failure --no-tests=error --progress -j $(TEST_JOBS) $(CLOCK_$(CLOCK)) $(if $(LONG),-C long)
+  ctest --output-on-failure --no-tests=error --progress -j $(TEST_JOBS) $(CLOCK_$(CLOCK)) $(if $(LONG),-C long) \
+  $(JUNIT_REPORT:%=--output-junit %)
+# JUNIT_REPORT is an absolute path.
+PYTEST_REPORT = $(JUNIT_REPORT:%=--junitxml=%)
 CLOCK_virtual = -L virtual-time
 CLOCK_real = -LE virtual-time
 
 .PHONY: build demo everything package wheel test test-asan test-tsan test-fuzz test-packages lint clean
 .PHONY: build-asan build-tsan test-independent test-reproducers test-steady-reproducers installed-wheel
-.PHONY: torch-environments test-torch test-torch-newest test-torch-oldest
+.PHONY: torch-environments test-torch test-torch-newest test-torch-oldest test-torch-next
 .NOTPARALLEL:
 
 build:
@@ -62,7 +67,7 @@ test-asan test-tsan: test-%: build-%
 
 test-packages: package
 	@tools/install-packages test
-	/usr/bin/python3 -B -m pytest -q -p no:cacheprovider tests/system/packages
+	/usr/bin/python3 -B -m pytest -q -p no:cacheprovider $(PYTEST_REPORT) tests/system/packages
 
 test-fuzz:
 	@tools/install-packages build test fuzz
@@ -71,12 +76,15 @@ test-fuzz:
 torch-environments:
 	tests/system/torch/environment
 	TORCH_VERSION=$(OLDEST_TORCH) tests/system/torch/environment
+	TORCH_VERSION=$(NEXT_TORCH) tests/system/torch/environment
 
-test-torch: test-torch-newest test-torch-oldest
+test-torch: test-torch-newest test-torch-oldest test-torch-next
 test-torch-oldest: export TORCH_VERSION = $(OLDEST_TORCH)
-test-torch-newest test-torch-oldest:
+test-torch-next: export TORCH_VERSION = $(NEXT_TORCH)
+test-torch-next: TORCH_TESTS = test_elastic.py
+test-torch-newest test-torch-oldest test-torch-next:
 	@tools/install-packages build test package
-	tests/system/torch/run
+	tests/system/torch/run $(PYTEST_REPORT) tests/system/torch/$(TORCH_TESTS)
 
 # Real processes under faults. Some of the checks need root or the PyTorch of test-torch-newest, and say so without it.
 test-independent: everything

@@ -50,6 +50,8 @@ function(taketurns_test name)
                                                   TAKETURNS_PROGRAM="${PROJECT_BINARY_DIR}/taketurns")
   if(TAKETURNS_PRECOMPILE)
     target_precompile_headers(${name}_test REUSE_FROM test_headers)
+    # The header is used only with the definitions that it was compiled with.
+    target_compile_definitions(${name}_test PRIVATE $<TARGET_PROPERTY:fmt::fmt,INTERFACE_COMPILE_DEFINITIONS>)
   endif()
   if(TAKETURNS_SANITIZE STREQUAL thread AND NOT name IN_LIST threaded_tests)
     return()
@@ -98,6 +100,7 @@ function(taketurns_pytest name)
   foreach(file IN LISTS files)
     string(REGEX REPLACE ".*/test_(.*)\\.py" "\\1" subject ${file})
     taketurns_script_test(${name}.${subject} -m pytest -q -p no:cacheprovider ${file}
+                          --junitxml=${PROJECT_BINARY_DIR}/reports/${name}.${subject}.xml
                           PROPERTIES TIMEOUT 900 LABELS ${clock})
   endforeach()
 endfunction()

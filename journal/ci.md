@@ -49,3 +49,9 @@ aborted before, and none of 194 after.
 
 The sleeps in the C++ tests seemed to be waste. But the long ones are the faults themselves, such as a pause that must outlast a timeout, and most short
 ones are polls.
+
+## Skips
+
+A test that skips itself on CI's machine checks nothing, and nobody saw those within a pytest file. Every check now writes a JUnit report, and `.ci/skips` fails on a skip that
+its short list lacks. A rule that each test must run in some build would have needed no list, but it would have let all of a build's tests be skipped.
+The list allows skips for a few kernel features, since CI's kernel is not ours to choose.

@@ -12,6 +12,7 @@ takes(140 Turns.AJobThatChangesFindsItsTurnWithinTenIterationsAndTheOthersKeepTh
 takes(100 AgreementStates.NoneHasTwoDecisions Sampled.EveryBurstKeepsTheBound/jobs_on_a_chain)
 takes(100 ReusedNames.MeetInTheirOrderThoughSomeAreClosedBeforeTheyHaveJoined)
 takes(60 NeighbourOnBuffer.BothSidesKeepTheirShare/1ms comparison.comparison comparison.robustness)
+takes(60 independent.simulated-churn independent.simulated-overlapping-faults)
 takes(50 Recovery.ARollbackToAnyMomentOfABurstMakesNoLaterBurstLate Firewalls.APausedRankWithoutTcpIsFoundAcrossAGap)
 takes(40 ShippedScenario.KeepsAllFourPromises/rack_scale EcmpScenario.TakesTurnsWithinTheBound/crowded_pod)
 takes(30 CutOffRanks.MakeNoOtherCountAsLostInAFailedGroup Departures.OfMostRanksTogetherAreAllHeard)

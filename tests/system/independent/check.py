@@ -43,6 +43,7 @@ import syncs
 from rig import Rig, Tools
 
 HERE = Path(__file__).resolve().parent
+OUTAGES, OVERLAPPING_FAULTS = HERE.parents[2] / "scenarios/outages.toml", HERE / "overlapping-faults.toml"
 CHECKS: dict[str, Callable[[Rig], None]] = {
     "files": files.check,
     "saved-cursor": streams.check_saved_cursor,
@@ -93,8 +94,10 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "pytorch": pytorch.check,
     "timing": streams.check_timing,
     "long-outages": streams.check_long_outages,
-    "outages.toml": functools.partial(runs.check, HERE.parents[2] / "scenarios/outages.toml"),
-    "overlapping-faults.toml": functools.partial(runs.check, HERE / "overlapping-faults.toml"),
+    "outages.toml": functools.partial(runs.check, OUTAGES),
+    "overlapping-faults.toml": functools.partial(runs.check, OVERLAPPING_FAULTS),
+    "simulated-outages": functools.partial(runs.check_simulated, OUTAGES, 0),
+    "simulated-overlapping-faults": functools.partial(runs.check_simulated, OVERLAPPING_FAULTS, 2),
 }
 QUIET = {"timing", "long-outages", "outages.toml", "overlapping-faults.toml", "real-churn", "slow-receiver", "pytorch"}
 QUIET |= {"neighbours"}
@@ -104,9 +107,9 @@ AS_ROOT += ["generations", "elastic", "neighbours"]
 THROUGH_C = ["saved-cursor", "own-cursor", "seekable", "ephemeral", "refusals", "timing", "collectives", "partitions"]
 NAMES = [*CHECKS, *(f"c-{name}" for name in THROUGH_C)]
 # These hold every burst to the replay bound, which is not promised, and which a few bursts in a thousand miss.
-UNSTEADY = {"simulated-churn", "real-churn", "outages.toml", "overlapping-faults.toml"}
+UNSTEADY = {"real-churn", "outages.toml", "overlapping-faults.toml"}
 UNSTEADY |= {"neighbours"}  # On a busy machine, its jobs are late for other reasons than their link.
-STEADY = [name for name in NAMES if name not in UNSTEADY]
+STEADY = [name for name in NAMES if name not in UNSTEADY and not name.startswith("simulated-")]
 
 
 def run(name: str, tools: Tools, folder: Path, seed: int, seconds: float) -> bool:
@@ -139,7 +142,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="checks at a time")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--only", nargs="+", choices=NAMES, default=NAMES)
-    steady = "all but the checks that fail now and then on a quiet machine"
+    steady = "the checks in real time, but for those that fail now and then on a quiet machine"
     parser.add_argument("--steady", dest="only", action="store_const", const=STEADY, help=steady)
     parser.add_argument("--list", action="store_true", help="only print the names of the chosen checks")
     torch_python = "an interpreter that has PyTorch and this build's wheel (default: $TORCH_PYTHON)"

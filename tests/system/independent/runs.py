@@ -7,6 +7,7 @@ import statistics
 import subprocess
 import tomllib
 from collections import defaultdict
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -16,14 +17,15 @@ from rig import Rig, wait_for
 Figures = dict[str, Any]
 # By docs/lab/audit.md: "measurably" is 1%, and nothing is left to gain where fair sharing is within 5% of the floor.
 MARGIN, NOTHING_TO_GAIN = 0.01, 1.05
-SPARE_SCENARIOS = 3
+SPARE_SCENARIOS, SIMULATED_SEEDS = 3, 4
+LONGEST_SIMULATION = 2000  # Seconds of real time. It only catches a hang.
 
 
 def play(rig: Rig, engine: str, scenario: Path, out: Path, *options: object) -> Figures | None:
     """The run's figures, and whether it `trusted` its machine. None if it did not reach its end."""
     duration = float(tomllib.loads(scenario.read_text())["duration"].removesuffix("s"))
     run = rig.start([rig.program, engine, scenario, "--out", out, *options], out.with_suffix(".log"))
-    wait_for(lambda: run.poll() is not None, duration + 25)
+    wait_for(lambda: run.poll() is not None, duration + 25 if engine == "run" else LONGEST_SIMULATION)
     if not rig.expect(run.returncode == 0, f"{out.name} gave {run.returncode}"):
         return None
     with (out / "bursts.csv").open() as file:
@@ -56,8 +58,8 @@ def trusts_its_machine(rig: Rig, out: Path) -> bool:
     return bool(host["trusted"])
 
 
-def judge_bounds(rig: Rig, name: str, figures: Figures) -> None:
-    for bound in ("equal_share", "replay"):
+def judge_bounds(rig: Rig, name: str, figures: Figures, bounds: Iterable[str] = ("equal_share", "replay")) -> None:
+    for bound in bounds:
         over, worst = figures[f"over_{bound}_bound"], figures[f"worst_over_{bound}"]
         rig.counts[f"over the {bound} bound"] += over
         rig.expect(not (over and figures["trusted"]), f"{name}: {over} bursts over the {bound} bound, at worst {worst}")
@@ -74,6 +76,19 @@ def judge_gain(rig: Rig, name: str, ours: float, fair: float, floor: float) -> N
 def check(scenario: Path, rig: Rig) -> None:
     if figures := play(rig, "run", scenario, rig.folder / "run", "--seed", rig.random.randrange(1000)):
         judge_bounds(rig, scenario.stem, figures)
+
+
+def check_simulated(scenario: Path, known_to_be_late: int, rig: Rig) -> None:
+    """Up to `known_to_be_late` bursts of a run may miss the replay bound, as an expected failure."""
+    for seed in rig.random.sample(range(1000), SIMULATED_SEEDS):
+        name = f"{scenario.stem}-{seed}"
+        if not (figures := play(rig, "sim", scenario, rig.folder / name, "--seed", seed)):
+            continue
+        if 0 < (late := figures["over_replay_bound"]) <= known_to_be_late:
+            rig.notes.append(f"Expected failure: {name} has {late} late <CTestLabel>expected-failure</CTestLabel>")
+            judge_bounds(rig, name, figures, ["equal_share"])
+        else:
+            judge_bounds(rig, name, figures)
 
 
 def check_churn(engine: str, shapes: list[str], most_sharers: int, scale: int, rig: Rig) -> None:
