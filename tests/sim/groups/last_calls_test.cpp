@@ -29,7 +29,7 @@ class Job : public SimulatedJob {
                                   outcomes[rank] = {now(), error};
                                   if (then) after(0s, [=, this] { then(rank); });
                                 },
-                                [] { return Attention{.blocks_process = true}; }};
+                                [=, this] { return Attention{.blocks_process = !with_a_thread.contains(rank)}; }};
     hosts[rank].run([=, this] {
       Communicator& group = *process(rank).communicator;
       sends ? group.send({}, peer, 0, {}, completion) : group.receive({}, peer, 0, {}, completion);
@@ -37,6 +37,7 @@ class Job : public SimulatedJob {
   }
 
   std::vector<bool> ended;
+  std::set<int> with_a_thread;  // These ranks could still send while they are blocked.
   std::function<void(int rank)> then;
 };
 
@@ -139,6 +140,34 @@ TEST(Deadlock, FailsAReceiveFromAnySourceSoonAfterARankHasGone) {
       dies ? job.kill_visibly(19) : job.close(19);
       job.pass(3s);
       job.expect_others_name(19);
+    }
+  }
+}
+
+TEST(Deadlock, NamesADeadRankOnceEveryOtherWaitsToo) {
+  for (const int size : {2, 3, 8}) {
+    Job job(size);
+    job.block(0, kAny);
+    for (int rank = 2; rank < size; ++rank) job.block(rank, 0);
+    job.kill_visibly(1);
+    job.pass(1500ms);
+    EXPECT_THAT(job.error_of(0), HasSubstr("rank 1 at")) << size;
+  }
+}
+
+TEST(Deadlock, IsFoundWithinASecondOfTheLastThreadThatCouldSendEnding) {
+  for (const bool dies : {true, false}) {
+    for (const int busy : {0, 1}) {
+      Job job(3);
+      job.with_a_thread = {busy};
+      dies ? job.kill_visibly(2) : job.close(2);
+      job.block(0, kAny);
+      job.block(1, 0);
+      job.pass(8s);
+      EXPECT_FALSE(job.outcomes[0].time) << job.error_of(0);
+      job.with_a_thread.clear();
+      job.pass(1s);
+      job.expect_others_name(2, dies ? "at" : "has left");
     }
   }
 }

@@ -1,6 +1,8 @@
 // Which of its history an end may keep when it goes on from beyond its saved cursor.
 #include "durable/commit_history.h"
+#include "durable/lease.h"
 #include "protocol/delivered_stream.h"
+#include "support/known_fault.h"
 
 namespace taketurns {
 namespace {
@@ -97,11 +99,11 @@ class ReceiverJumpsAhead : public JumpAhead {
   /// The receiver restarts, and takes these messages without a commit. Returns their ends.
   std::vector<Cursor> hand_over(ByteSpan record, size_t count) {
     b.restart();
-    ReceiveStream& receiver = b.open_receiver({kHasty});
+    last_receiver = &b.open_receiver({kHasty});
     for (size_t index = 0; index < count; ++index) sender->send({record});
     std::vector<Cursor> ends;
     bed.run_until([&] {
-      while (const std::optional<Message> message = receiver.receive()) ends.push_back(message->end);
+      while (const std::optional<Message> message = last_receiver->receive()) ends.push_back(message->end);
       return ends.size() == count;
     });
     return ends;
@@ -109,6 +111,7 @@ class ReceiverJumpsAhead : public JumpAhead {
 
   static constexpr size_t kLongBacklog = CommitHistory::kMaxCommits + 100;
   sim::SimulatedDisk::Files senders_backup;
+  ReceiveStream* last_receiver = nullptr;
 };
 
 INSTANTIATE_TEST_SUITE_P(, ReceiverJumpsAhead, testing::Bool());
@@ -229,6 +232,84 @@ TEST_P(ReceiverJumpsAhead, KeepsItsCommitsThroughManyKillsBehindABacklog) {
     rerun(kOld, 3);
     EXPECT_EQ(sender->acknowledged().messages, 3) << lives;
   }
+}
+
+TEST_P(ReceiverJumpsAhead, OpenBugForgetsItsMessagesEndsInKillsBehindABacklog) {
+  begin_a_run(kOld, 0);
+  const Cursor place = hand_over(kOld, 6000).at(999);
+  for (int life = 0; life < 8; ++life) {
+    GetParam() ? b.host.lose_power() : b.host.kill();
+    b.restart();
+    const ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = place}});
+    bed.run_for(1s + (GetParam() ? kSuccessorsWait : 0s));
+    EXPECT_TRUE(receiver.has_message());
+  }
+  b.restart();
+  b.open_sink(kHasty);
+  wipe(a);
+  rerun(kOld, 500);
+  expect_known_fault(sender->acknowledged().messages != 500, "a repeated step is not acknowledged");
+  rerun(kOld, place.messages);
+  EXPECT_EQ(sender->acknowledged(), place);
+}
+
+TEST_P(ReceiverJumpsAhead, OpenBugForgetsItsMessagesEndsInKillsBehindOtherBacklogs) {
+  for (const int lives : {3, 8}) {
+    begin_a_run(kOld, 0);
+    const Cursor place = hand_over(kOld, 1000).back();
+    for (int life = 0; life < lives; ++life) {
+      GetParam() ? b.host.lose_power() : b.host.kill();
+      b.restart();
+      a.restart();
+      const ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = place}});
+      sender = &a.open_sender(b, {.durable = true, .resume_from = place});
+      for (int index = 0; index < 4096; ++index) sender->send({life % 2 == 0 ? kNew : kOld});
+      bed.run_for(1s + (GetParam() ? kSuccessorsWait : 0s));
+      ASSERT_TRUE(receiver.has_message());
+    }
+    b.restart();
+    b.open_sink(kHasty);
+    wipe(a);
+    rerun(kOld, 500);
+    expect_known_fault(sender->acknowledged().messages != 500, "a repeated step is not acknowledged");
+    rerun(kOld, place.messages);
+    EXPECT_EQ(sender->acknowledged(), place) << lives;
+  }
+}
+
+TEST_P(ReceiverJumpsAhead, ResumesIfItsFileOfEndsIsMissingOrDamaged) {
+  begin_a_run(kOld, 5);
+  const Cursor place = hand_over(kOld, 1).back();
+  wipe(a);
+  sim::SimulatedDisk::Files files = b.host.disk().files();
+  files["73.ends"] = random_bytes(GetParam() ? 9000 : 0);
+  replace_disk(b, files);
+  b.open_sink({.durable = true, .resume_from = place});
+  rerun(kOld, 8);
+  EXPECT_EQ(sender->acknowledged().messages, 8);
+}
+
+TEST_P(ReceiverJumpsAhead, LetsNoBackupOfARunningReceiverVouchForItsRun) {
+  const std::string first_copied = GetParam() ? "73.ends" : "73.receiver";
+  const auto commit_a_batch = [this] {
+    const Cursor end = hand_over(kOld, 5).back();
+    last_receiver->commit(end);
+    bed.run_for(1s);
+  };
+  begin_a_run(kOld, 0);
+  rerun(kOld, 0);  // No ends are saved for a sender that can seek.
+  commit_a_batch();
+  const std::vector<std::byte> first_copy = b.host.disk().files().at(first_copied);
+  commit_a_batch();
+  sim::SimulatedDisk::Files backup = b.host.disk().files();
+  backup.at(first_copied) = first_copy;
+  begin_a_run(kNew, 19);
+  const Cursor place = sink->stream->committed();
+  wipe(a);
+  replace_disk(b, backup);
+  b.open_sink({.durable = true, .resume_from = place});
+  rerun(kOld, 3);
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
 TEST_P(ReceiverJumpsAhead, TakesNoStateOfAnotherIssuerForItsOwn) {

@@ -20,11 +20,11 @@ class LongReplay : public DeliveredStream {
     a.restart();
   }
   void reopen() { sender = &a.open_sender(b, kFromTheStart); }
-  /// Makes passes that each take `step`, until the queue has its digest. Returns how many.
-  int count_passes(Duration step = {}) {
+  /// Makes passes until the queue has its digest. Returns how many.
+  int count_passes() {
     int passes = 0;
     for (Core& core = dynamic_cast<Core&>(*a.transport); sender->queued().digest == 0 && passes < 1000; ++passes)
-      core.poll(core.now() + step);
+      core.poll(core.now());
     return passes;
   }
 
@@ -65,6 +65,28 @@ TEST_F(LongReplay, FindsADifferenceInTheLastByte) {
   EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
   EXPECT_EQ(sender->acknowledged().bytes, 0);
   EXPECT_EQ(sink->messages.size(), 1);
+}
+
+TEST_F(LongReplay, MayOutlastTheTimeout) {
+  for (const bool had_finished : {false, true}) {
+    wipe(a);
+    wipe(b);
+    deliver(had_finished);
+    b.restart();
+    sink = &b.open_sink({.durable = true, .timeout = kFromTheStart.timeout});
+    reopen();
+    sender->send({large});
+    sender->finish();
+    const Time began = bed.now();
+    // The sender makes one pass in 200 ms, which is too short to count as a freeze.
+    for (int passes = 0; sender->queued().digest == 0 && passes < 1000; ++passes) {
+      a.host.pause();
+      bed.run_for(200ms);
+      a.host.resume();
+    }
+    EXPECT_GT(bed.now() - began, kFromTheStart.timeout);
+    EXPECT_TRUE(finishes(*sender, *sink)) << had_finished;
+  }
 }
 
 TEST_F(LongReplay, OfAFinishedStreamEndsOnlyWithItsReceiver) {

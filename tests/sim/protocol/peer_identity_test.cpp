@@ -2,6 +2,7 @@
 #include "durable/lease.h"
 #include "protocol/named_peer.h"
 #include "protocol/no_network.h"
+#include "support/known_fault.h"
 #include "wire/handshake.h"
 #include "wire/session_keys.h"
 
@@ -152,6 +153,19 @@ TEST_F(PeerIdentity, AVisitGivesNoStreamToAStandbyThatWaits) {
 TEST_P(AbsentPair, GoesOnBesideADeadStandby) {
   c_.host.kill();
   EXPECT_TRUE(delivers_after_an_absence({c_.host.address(), b.host.address()}));
+}
+
+TEST_F(PeerIdentity, OpenBugAStandbyDelaysDataAfterALongCut) {
+  addresses_.push_back(c_.host.address());
+  const Sink& sink = b.open_sink(kDurable);
+  SendStream& sender = open_by_name(kDurable);
+  ASSERT_NE(time_to_deliver(sender, sink), kForever);
+  cut_both_ways();
+  bed.run_for(kLease + 1s);
+  bed.filter = nullptr;
+  const Duration stall = time_to_deliver(sender, sink);
+  EXPECT_LT(stall, 1500ms);
+  expect_known_fault(stall > 250ms, "data moves after " + to_string(stall));
 }
 
 class MovedWorker : public PeerIdentity {

@@ -240,6 +240,36 @@ TEST_F(FlushBetweenCommits, IsAcknowledgedByARestartedReceiver) {
   EXPECT_TRUE(flushes_each_of_a_batch());
 }
 
+TEST_F(FlushBetweenCommits, IsAcknowledgedByTheSendersOwnHistoryAfterTheReceiverHasRestarted) {
+  hand_over_a_batch();
+  commit();
+  restart_receiver();
+  rerun();
+  EXPECT_TRUE(flushes_each_of_a_batch());
+}
+
+TEST_F(FlushBetweenCommits, IsAcknowledgedOnBothSidesOfTheLastCommitThatTheSenderHeardOf) {
+  hand_over_a_batch();
+  commit();
+  hand_over_a_batch();
+  a.host.kill();
+  commit();
+  rerun();
+  EXPECT_TRUE(flushes_each_of_a_batch());
+  EXPECT_TRUE(flushes_each_of_a_batch());
+}
+
+TEST_F(FlushBetweenCommits, IsAcknowledgedAfterARerunHasSavedACursorBetweenTwoCommits) {
+  hand_over_a_batch();
+  a.host.kill();
+  commit();
+  for (size_t steps = 1; steps <= messages.size(); ++steps) {
+    restart_receiver();
+    rerun();
+    for (size_t i = 0; i < steps; ++i) EXPECT_TRUE(flushes(messages[i]));
+  }
+}
+
 TEST_F(FlushBetweenCommits, IsAcknowledgedIfASlowReceiversCommitPassesIt) {
   hand_over_a_batch();
   a.restart();

@@ -39,6 +39,7 @@ except taketurns.Error as error:
 @pytest.mark.parametrize(
     ("beside", "limit", "outcome"),
     [
+        ("nothing", "inf", "DeadlineError"),
         ("nothing", "7", "DeadlineError"),
         ("timer", "inf", "flushed"),
         ("handler", "inf", "flushed"),

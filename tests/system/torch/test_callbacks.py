@@ -176,8 +176,10 @@ def wait_in_every_way():
             attached = attacher.submit(attach_in_time, name, average, first := torch.ones(1))
             began.wait()
             way(None if "barrier" in name else attached.result()[0])
-            assert rank == 1 or first == 1, name
-            assert rank == 1 or name in ("wait", "poll") or second.min() == 2, name
+            if rank == 1:
+                attached.result()
+            assert first == 1, name
+            assert name in ("wait", "poll") or second.min() == 2, name
 
 
 def test_every_wait_outlasts_the_callbacks():

@@ -105,6 +105,27 @@ TEST(FolderDisk, WaitsBeyondTheTimeoutForAQueueThatMoves) {
   EXPECT_NO_THROW(disk.read("cursor", 1s));
 }
 
+// Each read syncs, so one after the other would double the time that a restart takes on a slow disk.
+TEST(FolderDisk, ReadsBothOfAReceiversFilesAtOnce) {
+  const TemporaryFolder folder;
+  for (const char* file : {"73.receiver", "73.ends"}) ASSERT_EQ(mkfifo((folder / file).c_str(), 0600), 0);
+  FolderDisk disk(folder.path(), wake_nobody);
+  const auto release = [&](const char* file) {
+    return static_cast<bool>(Descriptor(open((folder / file).c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC)));
+  };
+  bool has_read_second = false;
+  const auto meanwhile = [&] {
+    has_read_second |= release("73.ends");
+    if (has_read_second) release("73.receiver");
+    return Duration(std::chrono::milliseconds(1));
+  };
+  EXPECT_THROW(read_state_ahead(&disk, "s", "receiver", {.durable = true}, meanwhile), Error);
+  EXPECT_TRUE(has_read_second);
+  // The second read's failure is not kept for the next opening.
+  for (const char* file : {"73.receiver", "73.ends"}) std::filesystem::remove(folder / file);
+  EXPECT_NO_THROW(read_state_ahead(&disk, "s", "receiver", {.durable = true}));
+}
+
 TEST(FolderDisk, ReadsAheadButMissesNoLaterWrite) {
   const TemporaryFolder folder;
   FolderDisk disk(folder.path(), wake_nobody);
