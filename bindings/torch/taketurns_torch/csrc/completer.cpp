@@ -87,7 +87,7 @@ class Pool {
   void serve() {
     pthread_setname_np(pthread_self(), "taketurns-done");
     prepare_to_throw();
-    count_as_daemon();
+    counts_as_daemon = true;
     std::unique_lock lock(mutex_);
     pthread_sigmask(SIG_SETMASK, &signal_mask_, nullptr);
     while (true) {

@@ -24,7 +24,6 @@ constexpr std::chrono::seconds kMaxSettling(10);
 
 std::atomic<pid_t> exiting_thread = 0;
 std::atomic<const std::vector<pid_t>*> daemons = nullptr;  // It outlives the static objects.
-thread_local bool counts_as_daemon = false;
 std::atomic<std::terminate_handler> usual_termination = &std::abort;
 
 /// Python's unwinding, of which daemons.h tells, meets a destructor in each of PyTorch's calls that give up the GIL.
@@ -62,8 +61,6 @@ void begin_exit(std::vector<pid_t> python_threads) {
 bool is_exiting_elsewhere() { return exiting_thread != 0 && exiting_thread != thread_id(); }
 
 bool interpreter_has_ended() { return Py_IsInitialized() == 0; }
-
-void count_as_daemon() { counts_as_daemon = true; }
 
 void let_threads_settle() {
   const auto end = std::chrono::steady_clock::now() + kMaxSettling;

@@ -14,8 +14,9 @@ bool is_exiting_elsewhere();
 /// After that, a tensor must not be freed on another thread, nor a callback run.
 bool interpreter_has_ended();
 
-/// From now on this thread sleeps for ever, as the daemons do, if it asks an ending interpreter for the GIL.
-void count_as_daemon();
+/// A thread that sets this sleeps for ever, as the daemons do, if it asks an ending interpreter for the GIL.
+inline thread_local bool counts_as_daemon = false;
+
 /// Other threads cannot be put to sleep, since their owners join them. Gloo's may be about to free a tensor, so this
 /// waits until each has come to rest, or has had time for that.
 void let_threads_settle();

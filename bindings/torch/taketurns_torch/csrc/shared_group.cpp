@@ -85,7 +85,7 @@ bool SharedGroup::wait(const Awaited& awaited, Duration limit) {
 // into an abort. So closing the group must not wake one. One that passes here just before the exit may still be on its
 // way back to the GIL when that begins.
 void SharedGroup::stay_out_of_the_way() const {
-  count_as_daemon();
+  counts_as_daemon = true;
   if (!is_exiting_elsewhere() || (is_open() && !is_for_finalizers_) || Completer::is_own_thread()) return;
   while (true) pause();
 }
