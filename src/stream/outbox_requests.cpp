@@ -96,8 +96,10 @@ void Outbox::send_request() {
   if (is_over() && !telling_until_) return;
   const Time now = context_.clock.now();
   const bool may_ask = has_answer() || (flow_.may_offer(fence_.age(), timeout_ / 4) && !is_at_a_standby());
-  // The receiver must not take the wait for the name for this end's silence.
-  if (!may_ask && has_doubted_name_ && flow_.responder() == responder_) inquire();
+  // The receiver must not take the wait for the name for this end's silence. And only a request shows that a silent
+  // session works again.
+  const bool keeps_receiver_waiting = has_doubted_name_ && flow_.responder() == responder_;
+  if (!may_ask && (keeps_receiver_waiting || !flow_.is_answered())) inquire();
   FrameWriter frames;
   if (may_ask && !has_answer()) {
     flow_.repeat_last_words(name_);  // Without them, the receiver would take this Offer for a restart.

@@ -320,6 +320,32 @@ TEST_F(CutOfTheNameServer, FailsNoEndWhileStandbysAreAsked) {
   EXPECT_NE(time_to_deliver(sender_, sink_), kForever);
 }
 
+class OneWayCut : public PeerIdentity, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, OneWayCut, testing::Bool(), [](auto& test) { return test.param ? "Reopened" : "Kept"; });
+
+// The commit's news reaches a sender that has lost its lease, while its own packets are still lost.
+TEST_P(OneWayCut, LeavesNoFlowMuteWhileItOwesVisits) {
+  addresses_.push_back(c_.host.address().with_port(1));
+  ReceiveStream& receiver = b.open_receiver({kDurable});
+  SendStream* sender = &open_by_name(kDurable);
+  sender->send({messages[0]});
+  bed.run_for(100ms);
+  const Cursor end = receiver.receive().value().end;
+  bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
+  bed.run_for(3500ms);
+  receiver.commit(end);
+  bed.run_for(500ms);
+  if (GetParam()) {
+    senders_.clear();
+    sender = &open_by_name(kDurable);
+    sender->send({messages[0]});
+  }
+  bed.filter = nullptr;
+  EXPECT_LT(bed.run_until([&] { return sender->acknowledged() == end && sender->state() == StreamState::flowing; }),
+            1500ms);
+}
+
 class EphemeralBesideAStandby : public PeerIdentity {
  protected:
   EphemeralBesideAStandby() {
