@@ -16,9 +16,13 @@ bool seems_older_than_another(const Incarnation& end, const EndCase& own) {
          });
 }
 
+bool says(const Error& error, std::string_view text) {
+  return std::string_view(error.what()).find(text) != std::string_view::npos;
+}
+
 bool gave_up_a_flush(const StreamCase& stream, const Error& error) {
   return stream.ends[kSender].flushed_behind && error.code() == ErrorCode::aborted &&
-         std::string_view(error.what()).find("for an acknowledgement") != std::string_view::npos;
+         says(error, "for an acknowledgement");
 }
 
 }  // namespace
@@ -38,10 +42,8 @@ void FailureChecker::on_finished(const Incarnation& end, const Cursor& queued) {
 void FailureChecker::on_failed(const Incarnation& end, const Error& error) {
   const std::string_view cause = to_string(error.code());
   findings_.reach(fmt::format("{} failed: {}", end.role == kSender ? "sender" : "receiver", cause));
-  const bool is_unproven = std::string_view(error.what()).find("may be the later one") != std::string_view::npos;
-  findings_.require(gave_up_a_flush(stream_, error) || (is_unproven && may_lack_proof_of_its_age(end)) ||
-                        really_happened(end, error.code()),
-                    end.label,
+  if (gave_up_a_flush(stream_, error) || really_happened(end, error.code())) return;
+  findings_.require(error.code() == ErrorCode::fenced && has_grounds_for_doubt(end, error), end.label,
                     fmt::format("a failure has a cause that really happened, unlike {} ({})", cause, error.what()));
 }
 
@@ -71,8 +73,7 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
              (!stream_.durable && std::ranges::any_of(peer.incarnations, &Incarnation::is_over));
     case ErrorCode::fenced:
       return peer.has_two_histories() || (own.had_two_at_once && !is_clear_successor(end)) ||
-             (end.first_flowed == kNever && seems_older_than_another(end, own)) || may_have_lapsed(end) ||
-             may_be_forgotten(end);
+             (end.first_flowed == kNever && seems_older_than_another(end, own));
     case ErrorCode::history_lost:
       return stream_.may_have_lost_history();
     case ErrorCode::diverged:
@@ -82,6 +83,20 @@ bool FailureChecker::really_happened(const Incarnation& end, ErrorCode cause) co
     default:
       return false;
   }
+}
+
+// An end may be fenced with no successor, but only for the doubt that its error states.
+bool FailureChecker::has_grounds_for_doubt(const Incarnation& end, const Error& error) {
+  const auto is_excused = [&](std::string_view text, bool has_grounds, const char* situation) {
+    if (!says(error, text) || !has_grounds) return false;
+    findings_.reach(situation);
+    return true;
+  };
+  return is_excused("was frozen", may_have_lapsed(end), kFencedByAFreeze) ||
+         is_excused("does not name", may_be_forgotten(end), "fenced at a new peer") ||
+         is_excused("was forgotten", may_have_lapsed(end) || may_be_forgotten(end), "fenced with its predecessor") ||
+         is_excused("may be the later one", may_lack_proof_of_its_age(end, {}), kFencedWithoutProofOfAge) ||
+         is_excused("may be the later one", may_lack_proof_of_its_age(end, end.clock_jumps), kFencedByAClockJump);
 }
 
 // It was frozen, and for long enough no process of its peer can have seen whether a successor came. A process dates a
@@ -110,18 +125,34 @@ bool FailureChecker::may_be_forgotten(const Incarnation& end) const {
          peer.incarnations.back().opened - (end.opened - end.clock_jumps) >= lease;
 }
 
-// It has a rival with another lock. Either that one was not heard in time to be dated, or the peer has rebooted since
-// this one's opening, and a state is lost or several restarts lie between the two.
-bool FailureChecker::may_lack_proof_of_its_age(const Incarnation& end) const {
+// A rival with another lock may have been the holder, and the peer cannot date it to before this end's opening.
+bool FailureChecker::may_lack_proof_of_its_age(const Incarnation& end, Duration seems_older_by) const {
   const EndCase& own = stream_.ends[end.role];
   const EndCase& peer = stream_.ends[other(end.role)];
-  const Duration blur = std::chrono::milliseconds(stream_.ages_are_blurred ? 50 : 5);
-  const bool has_rebooted = std::ranges::any_of(peer.incarnations, [&](const Incarnation& each) {
-    return each.boot != peer.incarnations.front().boot && end.opened - each.opened < blur;
-  });
-  const bool lacks_date = has_rebooted && (own.lost_state() || peer.lost_state() || own.incarnations.size() > 3);
+  const Time opened = end.opened - seems_older_by - std::chrono::milliseconds(stream_.ages_are_blurred ? 50 : 5);
+  // Only a peer that has run since the opening, on a host that has rebooted since it knew the rival, lacks its date.
+  const auto has_lost_the_date_of = [&](const Incarnation& rival) {
+    return std::ranges::any_of(peer.incarnations, [&](const Incarnation& earlier) {
+      return earlier.closed_at > rival.opened && std::ranges::any_of(peer.incarnations, [&](const Incarnation& later) {
+               return later.opened > std::max(opened, earlier.opened) && later.boot != earlier.boot;
+             });
+    });
+  };
+  // A state names its last two incarnations.
+  const auto can_name = [&](const Incarnation& rival) {
+    const auto is_between = [&](const Incarnation& each) {
+      return rival.opened < each.opened && each.opened < end.opened;
+    };
+    return std::max(own.state_lost_at, peer.state_lost_at) < rival.opened &&
+           std::ranges::count_if(own.incarnations, is_between) < 2;
+  };
   return stream_.durable && std::ranges::any_of(own.incarnations, [&](const Incarnation& rival) {
-           return rival.lock != end.lock && (lacks_date || rival.first_flowed > end.opened - blur);
+           if (rival.lock == end.lock) return false;
+           const bool was_heard_late = std::min(rival.first_flowed, rival.closed_at) > opened;
+           // The proof is a round trip that is shorter than the time between the two openings.
+           const bool needs_quick_trip =
+               stream_.ages_are_blurred && rival.opened > opened - std::chrono::milliseconds(100);
+           return was_heard_late || needs_quick_trip || (has_lost_the_date_of(rival) && !can_name(rival));
          });
 }
 
