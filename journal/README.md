@@ -170,6 +170,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [cost-of-correctness](cost-of-correctness.md) | Keep the fixes of release 0.3, although some cost speed. | Stands |
 | [finds/](finds) | Keep the testers' reports on release 0.2, with the causes as they read them. | A record |
 | [restored-tests](restored-tests.md) | Count expected failures apart, and restore the tests that 0.4 loosened. | Stands |
+| [weakened-promises](weakened-promises.md) | Restore each promise that 0.4 weakened, or list it as a known issue or a cost. | Stands |
 | [cost-of-evidence](cost-of-evidence.md) | Keep the fixes after 0.4, at their measured cost. | Stands |
 
 ## Earlier control laws
