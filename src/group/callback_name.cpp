@@ -14,8 +14,14 @@ class Turn {
  public:
   /// The last of both, or else the one just before `next`.
   Turn(const GroupState& group, const Turn* next)
-      : queues_(next != nullptr ? next->queues_ : std::array{own_queue(), group.callbacks}) {
+      : queues_(next != nullptr ? next->queues_ : std::array{own_queue(), group.callbacks}),
+        census_(next != nullptr ? next->census_ : group.census),
+        source_(next != nullptr ? next->source_ : group.source.load()) {
     std::list<const void*> nodes(queues_.size(), this);
+    {
+      const std::lock_guard lock(census_->mutex);
+      ++census_->unfinished[{thread(), source_}];
+    }
     for (size_t index = 0; index < queues_.size(); ++index) {
       CallbackQueue& queue = *queues_[index];
       const std::lock_guard lock(queue.mutex);
@@ -25,10 +31,28 @@ class Turn {
   }
   Turn(const Turn&) = delete;
   ~Turn() {
-    for (size_t index = 0; index < queues_.size() && queues_[index]->home.is_current(); ++index) {
+    if (!thread()->home.is_current()) return;
+    for (size_t index = 0; index < queues_.size(); ++index) {
       const std::lock_guard lock(queues_[index]->mutex);
       queues_[index]->turns.erase(entries_[index]);
     }
+    const std::lock_guard lock(census_->mutex);
+    const auto count = census_->unfinished.find({thread(), source_});
+    if (--count->second == 0) census_->unfinished.erase(count);
+  }
+
+  CallbackSource source() const { return source_; }
+
+  /// Another endpoint of the process may be another rank, so only its own and the called group's are looked at.
+  std::vector<CallbackSource> rivals(const GroupState& called) const {
+    std::vector<CallbackSource> found;
+    for (CallbackCensus* census : std::set{census_.get(), called.census.get()}) {
+      const std::lock_guard lock(census->mutex);
+      for (const auto& [key, count] : census->unfinished) {
+        if (key.first != thread() && key.second != source_) found.push_back(key.second);
+      }
+    }
+    return found;
   }
 
   bool is_first() const {
@@ -39,6 +63,8 @@ class Turn {
   }
 
  private:
+  const CallbackQueue* thread() const { return queues_[0].get(); }
+
   static std::shared_ptr<CallbackQueue> own_queue() {
     thread_local std::shared_ptr<CallbackQueue> queue;
     if (!queue || !queue->home.is_current()) queue = std::make_shared<CallbackQueue>();
@@ -47,6 +73,8 @@ class Turn {
 
   std::array<std::shared_ptr<CallbackQueue>, 2> queues_;
   std::array<std::list<const void*>::iterator, 2> entries_;
+  std::shared_ptr<CallbackCensus> census_;
+  CallbackSource source_;
 };
 
 struct Name {
@@ -108,6 +136,17 @@ Name next_name(const std::shared_ptr<GroupState>& group, CallbackKind kind) {
 
 }  // namespace
 
+CallbackSource source_for(const GroupOptions& group) {
+  uint64_t name = 1;
+  for (const char letter : group.name) name = extend_hash(name, letter);
+  uint64_t whole = extend_hash(name, group.generation.value_or(0));
+  for (const Address& member : group.members) {
+    for (const auto byte : member.host) whole = extend_hash(whole, byte);
+    whole = extend_hash(whole, member.port);
+  }
+  return {static_cast<uint32_t>(extend_hash(name, 0) >> 32), static_cast<uint32_t>(whole >> 32)};
+}
+
 std::function<void()> named_callback(const std::shared_ptr<GroupState>& group, CallbackKind kind,
                                      std::function<void()> action) {
   if (!group->home.is_current()) return action;
@@ -118,12 +157,15 @@ std::function<void()> named_callback(const std::shared_ptr<GroupState>& group, C
   };
 }
 
-void sign_with_callback(Signature& call, const GroupState& group) {
-  if (Running::current == nullptr || !Running::current->name.may_call) return;
+void sign_with_callback(Plan& plan, const GroupState& group) {
+  if (Running::current == nullptr || !Running::current->name.may_call || !group.home.is_current()) return;
   const Name& name = Running::current->name;
-  const bool is_in_order = name.ordered_by == &group || Running::current->turn->is_first();
-  call.caller = is_in_order ? Caller::ordered_callback : Caller::callback;
-  call.callback = extend_hash(name.value, name.source == &group ? 0 : name.source_number + 1);
+  const Turn& turn = *Running::current->turn;
+  const bool is_in_order = name.ordered_by == &group || turn.is_first();
+  plan.rivals = turn.rivals(group);
+  plan.call.source = turn.source();
+  plan.call.caller = is_in_order ? Caller::ordered_callback : Caller::callback;
+  plan.call.callback = extend_hash(name.value, name.source == &group ? 0 : name.source_number + 1);
 }
 
 }  // namespace taketurns::collective

@@ -2,16 +2,18 @@
 //
 // Callbacks run in another order on each rank, so all depends on the order in which they were attached. One that a
 // callback attaches counts as coming just before the rest of that callback. Two ranks' calls agree if neither callback
-// has overtaken an earlier one, or else if both have the same name.
+// has overtaken an earlier one, or else if both have the same name. Callbacks that share neither a thread nor a
+// group have no order, so a call is also refused if the peer's comes from the group of such a rival.
 #pragma once
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 
 #include "os/home_process.h"
-#include "plan/signature.h"
+#include "plan/plan.h"
 
 namespace taketurns::collective {
 
@@ -27,11 +29,19 @@ struct CallbackQueue {
   std::list<const void*> turns;
 };
 
+/// How many callbacks of an endpoint's groups have not finished, by their thread's queue and their source.
+struct CallbackCensus {
+  std::mutex mutex;
+  std::map<std::pair<const CallbackQueue*, CallbackSource>, size_t> unfinished;
+};
+
+CallbackSource source_for(const GroupOptions& group);
+
 /// Wraps a callback that the calling thread attaches now to an operation of this group.
 std::function<void()> named_callback(const std::shared_ptr<GroupState>& group, CallbackKind kind,
                                      std::function<void()> action);
 
 /// Notes in a call of this group which callback the calling thread is running, if any.
-void sign_with_callback(Signature& call, const GroupState& group);
+void sign_with_callback(Plan& plan, const GroupState& group);
 
 }  // namespace taketurns::collective

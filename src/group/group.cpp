@@ -106,9 +106,11 @@ class Group::Implementation {
         change(std::move(change)),
         planner(rank, options.members),
         state_(*endpoint.state_),
-        group_(group ? std::move(group) : std::make_shared<GroupState>(endpoint.state_)),
+        group_(group ? std::move(group) : std::make_shared<GroupState>(endpoint.state_, state_.census)),
         trusts_closed_ports_(options.trust_closed_ports),
-        timeout_(options.timeout) {}
+        timeout_(options.timeout) {
+    group_->source = collective::source_for(options);
+  }
 
   void open(const GroupOptions& options) { state_.open(group_, options, recording_in(group_)); }
 
@@ -183,7 +185,7 @@ class Group::Implementation {
     for (const Output& output : plan.outputs) collective::check_whole_elements(output.size(), type);
     plan.call.element = type;
     plan.call.label = label();
-    collective::sign_with_callback(plan.call, *group_);
+    collective::sign_with_callback(plan, *group_);
     return start(Kind::collective,
                  [shared = std::make_shared<Plan>(std::move(plan)), place = collective::Place::current(*group_)](
                      Communicator& communicator, Completion completion) {

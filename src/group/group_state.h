@@ -13,7 +13,8 @@
 namespace taketurns::collective {
 
 struct GroupState {
-  explicit GroupState(std::weak_ptr<GroupEndpoint::State> owner) : endpoint(std::move(owner)) {}
+  GroupState(std::weak_ptr<GroupEndpoint::State> owner, std::shared_ptr<CallbackCensus> of_endpoint)
+      : endpoint(std::move(owner)), census(std::move(of_endpoint)) {}
 
   CallOrder::Id next_id() { return ++last_id; }
 
@@ -24,6 +25,8 @@ struct GroupState {
   std::atomic<bool> is_closed = false;
   std::array<std::atomic<uint64_t>, kCallbackKinds> chains_begun{};  // By the kind of their first callback.
   const std::shared_ptr<CallbackQueue> callbacks = std::make_shared<CallbackQueue>();
+  const std::shared_ptr<CallbackCensus> census;
+  std::atomic<CallbackSource> source;
 
   // These are used only with the endpoint locked.
   bool is_open = false;

@@ -1,6 +1,7 @@
 // How ranks check that they have made the same collective call.
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "taketurns/group.h"
@@ -27,6 +28,14 @@ enum class Caller : uint8_t {
   callback,
 };
 
+/// The group to whose operation a callback was attached, as two hashes. Both are zero for a call of no callback.
+struct alignas(8) CallbackSource {
+  uint32_t name = 0;   // Each host's own group may have the same.
+  uint32_t group = 0;  // Of its name, generation and members.
+
+  friend auto operator<=>(const CallbackSource&, const CallbackSource&) = default;
+};
+
 /// Text, with zeros after it.
 using Label = std::array<char, 63>;
 
@@ -35,7 +44,7 @@ struct Signature {
   CallKind kind = CallKind::barrier;
   DataType type = DataType::uint8;
   Reduction reduction = Reduction::sum;
-  uint8_t version = 9;
+  uint8_t version = 10;
   int32_t root = -1;
   uint64_t size = 0;      // In bytes, if every rank knows it.
   uint64_t layout = 0;    // A hash of the blocks' sizes if every rank knows them, or of the placement when joining.
@@ -43,20 +52,21 @@ struct Signature {
   uint64_t sent = 0;      // The bytes that this rank will send to the other,
   uint64_t expected = 0;  // and those that it expects from it.
   uint64_t callback = 0;  // See CallbackName.
-  ElementType element;    // Stated only by calls that do not reduce.
+  CallbackSource source;
+  ElementType element;  // Stated only by calls that do not reduce.
   Label label{};
   Caller caller = Caller::program;
 };
 static_assert(std::has_unique_object_representations_v<Signature>);
 
-/// Whether the two ends of a link have made the same call.
-bool agree(const Signature& own, const Signature& other);
+/// Whether the two ends of a link have made the same call. `rivals` are as in Plan.
+bool agree(const Signature& own, const Signature& other, std::span<const CallbackSource> rivals = {});
 
 /// Such as "all_reduce (sum of 1024 float32)".
 std::string describe(const Signature& call);
 
 /// Says how two signatures that do not agree differ. `self` and `peer` name their ranks.
 std::string describe_mismatch(const Signature& own, const Signature& other, const std::string& self,
-                              const std::string& peer);
+                              const std::string& peer, std::span<const CallbackSource> rivals = {});
 
 }  // namespace taketurns::collective

@@ -4,9 +4,7 @@
 #include <future>
 #include <thread>
 
-#include "base/despite_exceptions.h"
 #include "collective/local_job.h"
-#include "support/known_fault.h"
 #include "support/throws_error.h"
 
 namespace taketurns {
@@ -75,16 +73,40 @@ TEST_F(CallbackNames, TellApartTwoThatDifferentThreadsHaveAttached) {
   expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
 }
 
-TEST_F(CallbackNames, OpenBugTwoThatShareNeitherThreadNorGroupLookAlike) {
+TEST_F(CallbackNames, TellApartTwoThatShareNeitherThreadNorGroup) {
   const auto source = [&](int rank, int index) -> Group& { return index == 0 ? group(rank) : *others[rank]; };
   for (const int index : {0, 1})
     in_own_threads(
         [&](int rank) { source(rank, index).receive({}, 1 - rank).on_done(sums[rank][index].in(group(rank))); });
-  for (const int rank : {0, 1}) {
-    source(1 - rank, rank).send({}, rank);
-    sums[rank][rank].await_start();
+  expect_refusal([&](int rank, int index) { source(1 - rank, index).send({}, rank); });
+}
+
+TEST_F(CallbackNames, TellApartTwoThreadsInGroupsOfEachHost) {
+  const GroupEndpointOptions of_mates{{.listen = job.members[0].with_port(0), .key = job.key}};
+  const std::array mates{GroupEndpoint(of_mates), GroupEndpoint(of_mates)};
+  std::optional<Group> own[2][2];
+  std::optional<Group> partners[2][2];
+  for (const int index : {0, 1}) {
+    for (const int rank : {0, 1}) {
+      GroupOptions options{.members = {job.members[rank], mates[rank].address()}, .name = index == 0 ? "one" : "two"};
+      own[rank][index].emplace(job.endpoints[rank], options);
+      options.rank = 1;
+      partners[rank][index].emplace(mates[rank], options);
+    }
+    in_own_threads([&](int rank) { own[rank][index]->receive({}, 1).on_done(sums[rank][index].in(group(rank))); });
   }
-  expect_known_fault(despite_exceptions([&] { sums[0][0].result(); }), "two different callbacks' sums were paired");
+  expect_refusal([&](int rank, int index) { partners[rank][index]->send({}, 0); });
+}
+
+TEST_F(CallbackNames, AgreeBesideAnotherThreadsCallback) {
+  in_own_threads([&](int rank) { others[rank]->receive({}, 1 - rank).on_done([] {}); });
+  std::optional<Group> hosts[2];
+  in_own_threads([&](int rank) {
+    hosts[rank].emplace(job.endpoints[rank],
+                        GroupOptions{.members = {job.members[rank]}, .name = std::to_string(rank)});
+    hosts[rank]->barrier().on_done(sums[rank][0].in(group(rank)));
+  });
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
 }
 
 TEST_F(CallbackNames, TellApartTwoThatACallbackHasAttached) {
