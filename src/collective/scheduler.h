@@ -114,7 +114,7 @@ class Scheduler {
   void check_oldest();
   void check_deadline(const Collective& oldest);
 
-  Transport& transport_;
+  Core& transport_;
   int rank_;
   Membership& membership_;
   std::function<void()> on_change_;

@@ -77,6 +77,13 @@ class EndpointCore final : public Core {
     (*call)->set(time);
   }
 
+  std::unique_ptr<Timer> make_timer(std::function<void()> action) override {
+    return std::make_unique<Timer>(context_.clock,
+                                   [this, shared = std::make_shared<std::function<void()>>(std::move(action))] {
+                                     context_.call_application(*std::shared_ptr(shared));
+                                   });
+  }
+
   int lanes() const override { return context_.platform.lanes != nullptr ? context_.platform.lanes->count() : 1; }
 
   TaskHandle start_task(std::function<void()> work, std::function<void()> done) override {

@@ -7,6 +7,7 @@
 
 #include "context/notes.h"
 #include "platform/platform.h"
+#include "platform/timer.h"
 #include "platform/traffic_class.h"
 #include "taketurns/key.h"
 #include "taketurns/transport.h"
@@ -103,6 +104,9 @@ class Core : public Transport {
   /// Recounts the flows' running totals from their records, and returns the first invariant that does not hold. It is
   /// slow, so only tests call it, between other calls.
   virtual std::optional<std::string_view> broken_invariant() const = 0;
+
+  /// Its action runs as those of call_at() do, and may destroy it. It may outlive the core.
+  virtual std::unique_ptr<Timer> make_timer(std::function<void()> action) = 0;
 
   /// Advances the clock. Call it before using the Transport or a stream outside a callback.
   virtual void set_time(Time now) = 0;

@@ -24,7 +24,7 @@ namespace taketurns {
 /// receiver's window must not be zero.
 class Dealer {
  public:
-  Dealer(Transport& home, ShardSet& shards) : home_(home), shards_(shards), posts_(home, shards) {}
+  Dealer(Core& home, ShardSet& shards) : home_(home), shards_(shards), posts_(home, shards) {}
 
   /// As Transport's calls. An endpoint without other shards gets plain streams, which work with any peer's.
   std::unique_ptr<SendStream> open_sender(const Address& peer, std::string name, SenderOptions options);
@@ -42,7 +42,7 @@ class Dealer {
 
   int shard_for_stripe() { return 1 + static_cast<int>(stripes_opened_++ % (shards_.count() - 1)); }
 
-  Transport& home_;
+  Core& home_;
   ShardSet& shards_;
   PostBatches posts_;
   int dealing_receivers_ = 0;

@@ -166,7 +166,7 @@ void DealtSender::open_stripe(int shard, const Peer& peer) {
       latest.acknowledged = there.value.stream->acknowledged().messages;
       there.tell_home([this, stripe, latest] { on_report(*stripe, latest); });
     };
-    there.value.report_later = std::make_unique<DeadlineTimer>(transport, report);
+    there.value.report_later = std::make_unique<DeadlineTimer>(dynamic_cast<Core&>(transport), report);
     options.on_change = [report, &end = there.value, &transport] {
       const uint64_t news = end.stream->acknowledged().messages - end.reported.acknowledged;
       const uint64_t queued = end.stream->queued().messages - end.reported.acknowledged;

@@ -10,7 +10,7 @@ constexpr size_t kMaxGathered = 32;
 
 }  // namespace
 
-PostBatches::PostBatches(Transport& home, ShardSet& shards)
+PostBatches::PostBatches(Core& home, ShardSet& shards)
     : home_(home), shards_(shards), gathered_(shards.count()), end_of_pass_(home, [this] {
         for (int shard = 0; shard < shards_.count(); ++shard) flush(shard);
       }) {}

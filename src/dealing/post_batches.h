@@ -11,7 +11,7 @@ namespace taketurns {
 /// passing those between cores one by one would keep the shards waiting for milliseconds.
 class PostBatches {
  public:
-  PostBatches(Transport& home, ShardSet& shards);
+  PostBatches(Core& home, ShardSet& shards);
   PostBatches(const PostBatches&) = delete;
 
   ShardSet& shards() const { return shards_; }
@@ -21,7 +21,7 @@ class PostBatches {
  private:
   void flush(int shard);
 
-  Transport& home_;
+  Core& home_;
   ShardSet& shards_;
   std::vector<std::vector<ShardSet::Action>> gathered_;  // By shard.
   DeadlineTimer end_of_pass_;

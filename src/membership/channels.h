@@ -104,7 +104,7 @@ class Channels {
   void redirect(int peer, Link& link);
 
   const Roster& roster_;
-  Transport& transport_;
+  Core& transport_;
   Options options_;
   std::map<int, Link> links_;
   std::deque<int> waiting_;

@@ -14,6 +14,10 @@ constexpr size_t kChildren = 4;
 
 }  // namespace
 
+Clock::~Clock() {
+  for (const Entry& entry : heap_) entry.timer->index_ = Timer::kUnset;
+}
+
 void Clock::advance(Time now) {
   const bool was_frozen = note_freeze(now);
   if (now >= wake_by_) {

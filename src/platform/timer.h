@@ -21,6 +21,9 @@ class Clock {
   };
 
   explicit Clock(Time now) : now_(now), last_served_(now) {}
+  Clock(const Clock&) = delete;
+  /// A timer may outlive it, and must then only be destroyed.
+  ~Clock();
 
   Time now() const { return now_; }
   /// The current time minus all the time that this process was frozen. Timeouts use it, so that a pause of this process

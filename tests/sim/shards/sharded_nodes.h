@@ -27,7 +27,7 @@ class Node final : public ShardSet {
     dealer.emplace(home(), *this);
   }
 
-  Transport& home() { return *shards_[kHome].transport; }
+  Core& home() { return dynamic_cast<Core&>(*shards_[kHome].transport); }
   sim::Host& host(int shard = kHome) { return shards_[shard].host; }
 
   void post(int index, Action action) override {
