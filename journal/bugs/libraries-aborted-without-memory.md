@@ -23,8 +23,7 @@ creator set aside. The digest's one call of GMP allocates nothing.
 ## Cost
 
 One more library, which the wheel carries. Agreeing on a key takes about 0.8 ms in place of 0.5 ms, and drawing a secret
-0.8 ms in place of 3 ms. A program that forces Libgcrypt's FIPS mode by a call comes too late, and must use its
-environment variable.
+0.8 ms in place of 3 ms.
 
 ## Test
 

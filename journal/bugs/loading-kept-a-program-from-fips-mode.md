@@ -14,15 +14,16 @@ Libgcrypt is started at loading, since it aborts if its start finds no memory. I
 
 ## Fix
 
-None. The host's setting and `LIBGCRYPT_FORCE_FIPS_MODE=1` work.
+The start is left to an executable that imports `gcry_control`. Only the executable's own table of names is read, and only where it lies within a loaded segment.
+Libraries are not asked, since common ones import that call too, and would bring the abort back for programs that never use it.
 
 ## Cost
 
-None.
+If such a program does not start Libgcrypt after all, its first endpoint does, and that aborts if memory has run out.
 
 ## Test
 
-That script, which is expected to fail.
+That script, and `bindings/loading-crashes-beside-a-library-at-a-high-address`.
 
 ## Tried and failed
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <string>
 
+#include "os/program_symbols.h"
 #include "taketurns/error.h"
 
 namespace taketurns {
@@ -25,8 +26,9 @@ gcry_error_t failure_at_start() noexcept {
   return kFailure;
 }
 
-// Later, memory may have run out, or another thread may fork in the midst of it.
-[[maybe_unused]] const gcry_error_t kAtLoading = failure_at_start();
+// Later, memory may have run out, or another thread may fork in the midst of it. But some settings, such as the FIPS
+// mode, must precede the start, so it is left to a program that makes settings.
+[[maybe_unused]] const gcry_error_t kAtLoading = program_names_symbol("gcry_control") ? 0 : failure_at_start();
 
 }  // namespace
 
