@@ -65,6 +65,32 @@ TEST(Shrink, KeepsEveryRankIfTheCutHasBeenMended) {
   }
 }
 
+using MendedCut = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(RanksOnEachHost, MendedCut, testing::Values(1, 2, 3), testing::PrintToStringParamName());
+
+// The link comes back at each moment of the change's probes.
+TEST_P(MendedCut, CostsNoRankOfAnotherHost) {
+  constexpr Duration kSilence = 4s;
+  const int each = GetParam();
+  for (int step = 0; step < 90; ++step) {
+    const int faulty = step % 3;
+    const Duration length = kSilence + 40ms * step;
+    SCOPED_TRACE(fmt::format("host {} is cut off for {}", faulty, to_string(length)));
+    ElasticJob job(3 * each, 1 + step, kSilence, step % 2 == 0, {.ranks_per_name = each});
+    Random random(step);
+    if (step % 4 > 1) job.delay = [&](int) { return random.up_to(step % 5 * 400ms); };
+    job.pass(1s);
+    std::set<int> side;
+    for (int place = 0; place < each; ++place) side.insert(faulty * each + place);
+    job.separate(side);
+    job.pass(length);
+    job.separate({});
+    job.pass(15s);
+    EXPECT_EQ(check_record(job.careers), "");
+    EXPECT_THAT(job.working(), testing::IsSupersetOf(all_but(job.size(), side)));
+  }
+}
+
 TEST(Shrink, DropsARankWhoseLinkPassesProbesButNoData) {
   for (const int victim : {0, 3}) {
     for (const bool is_both_ways : {false, true}) {

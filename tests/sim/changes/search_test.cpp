@@ -108,6 +108,7 @@ class Storm {
       report_duplicate(job, pick(job.size()), host);
     } else if (kind == 6) {
       note(fmt::format("{} leaves", host));
+      leavers_.insert(&job.career(host));
       job.leave(host);
     } else {
       std::set<int> side{host};
@@ -125,8 +126,22 @@ class Storm {
       const int through = members[random_.below(members.size())];
       note(fmt::format("join {} through {}", host, through));
       if (is_harsh_ && random_.chance(0.3)) job.after(random_.up_to(400ms), [this, host] { job.kill(host); });
-      return job.join(host, through);
+      job.join(host, through);
+      return follow_applicant(job.career(host), through, job.now());
     }
+  }
+
+  /// Notes until when the member that it asks could have answered it, for long enough that no loss explains a silence.
+  void follow_applicant(const Career& applicant, int through, Time able_since) {
+    if (applicant.ended || applicant.error || !applicant.stays.empty()) return;
+    const Career& member = job.career(through);
+    const bool is_able = !member.ended && !member.error && !member.stays.empty() && !leavers_.contains(&member) &&
+                         !job.hosts[through].is_paused() && !job.hosts[applicant.host].is_paused() &&
+                         !job.is_cut(through, applicant.host) && !job.is_cut(applicant.host, through);
+    if (!is_able) able_since = job.now();
+    if (job.now() >= able_since + 600ms) unanswerable_for[&applicant] = {};
+    unanswerable_for[&applicant] += 10ms;
+    job.after(10ms, [=, this, &applicant] { follow_applicant(applicant, through, able_since); });
   }
 
   Random random_;
@@ -135,8 +150,10 @@ class Storm {
   bool is_raging_ = true;
   int64_t fuse_ = -1;
   std::string log_;
+  std::set<const Career*> leavers_;
 
  public:
+  std::map<const Career*, Duration> unanswerable_for;
   ElasticJob job;
 };
 
@@ -158,8 +175,11 @@ void check_storms(uint64_t first, bool is_harsh) {
       if (career.error) {
         const ErrorCode code = career.error->code();
         ASSERT_FALSE(only_kills) << host;
+        const bool may_be_unanswered =
+            career.stays.empty() && storm.unanswerable_for.at(&career) >= ElasticJob::kSilence - 600ms;
         ASSERT_TRUE(code == ErrorCode::excluded || code == ErrorCode::no_quorum ||
-                    ((code == ErrorCode::deadline || code == ErrorCode::peer_silent) && career.stays.empty()))
+                    (code == ErrorCode::deadline && career.stays.empty()) ||
+                    (code == ErrorCode::peer_silent && may_be_unanswered))
             << host;
       } else if (!career.ended) {
         ASSERT_THAT(working, testing::Contains(host));
