@@ -19,8 +19,8 @@ MockPlugin random_mock(uint64_t seed) {
 }
 
 /// Carries so many receives, or stops short of the last few.
-void carry(size_t receives, size_t abandoned = 0) {
-  const Traffic traffic(draws(), receives, 1 + static_cast<int>(below(mock.max_group)), 100);
+void carry(size_t receives, size_t abandoned = 0, int group_count = 1) {
+  const Traffic traffic(draws(), receives, 1 + static_cast<int>(below(mock.max_group)), 100, group_count);
   const Communicator one, other;
   HandleBytes handle;
   void* const listener = other.listen(handle);
@@ -50,6 +50,17 @@ TEST(ClassAgreement, EveryByteArrivesWhateverTheInnerPluginDoes) {
     optional_receives += mock.optional_receives;
   }
   EXPECT_GT(optional_receives, 0);
+}
+
+// A receive that waits for its head's confirmation is overtaken by the other group's.
+TEST(ClassAgreement, GroupsOfOneConnectionMayOvertakeEachOtherOverVerbs) {
+  for (const uint64_t seed : seeds(100)) {
+    SCOPED_TRACE(seed);
+    draws.seed(seed);
+    install({.is_rendezvous = true, .reluctance = 30 * below(2)});
+    ASSERT_NO_THROW(carry(600, 0, 2 + static_cast<int>(below(2))));
+    EXPECT_GT(mock.slices[low], mock.slices[high] / 20);
+  }
 }
 
 TEST(ClassAgreement, AnAbortAtAnyPointFreesEverything) {

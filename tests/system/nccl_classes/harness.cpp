@@ -57,18 +57,18 @@ void* Communicator::try_accept(void* listener) const {
   return receiver;
 }
 
-Traffic::Traffic(uint64_t seed, size_t receives, int tag_count, size_t max_size)
-    : groups(receives), tags(tag_count), capacity(max_size) {
+Traffic::Traffic(uint64_t seed, size_t receives, int tag_count, size_t max_size, int group_count)
+    : groups(receives), tags(tag_count * group_count), receive_queues(group_count), capacity(max_size) {
   std::mt19937_64 random(seed);
-  window = size_t{1} << random() % 6;
+  window = std::min(size_t{1} << random() % 6, kMaxRequests / static_cast<size_t>(group_count));
   for (std::vector<Slice>& group : groups) {
-    for (int tag = 0; tag < tags; ++tag) {
+    for (int tag = group_count > 1 ? static_cast<int>(random() % group_count) : 0; tag < tags; tag += group_count) {
       // Sixteen bytes is the size of an announcement.
       const std::array<size_t, 5> sizes{0, 16, max_size, random() % max_size, random() % max_size};
       group.push_back({tag, sizes[random() % sizes.size()], random()});
     }
     std::ranges::shuffle(group, random);
-    group.resize(1 + random() % tags);
+    group.resize(1 + random() % tag_count);
   }
 }
 
@@ -78,7 +78,7 @@ End::End(const NetV11& net, void* comm, bool sends, const Traffic& traffic)
       traffic_(traffic),
       memory_(traffic.tags * traffic.window * traffic.capacity),
       comm_(comm, sends ? net.close_sender : net.close_receiver),
-      queues_(sends ? traffic.tags : 1) {
+      queues_(sends ? traffic.tags : traffic.receive_queues) {
   Net::check(net.register_memory(comm, memory_.data(), memory_.size(), kHostMemory, &region_));
   const auto add = [&](Queue& queue, const std::vector<Traffic::Slice>& slices) {
     const size_t slot = queue.requests.size() % traffic.window;
@@ -88,7 +88,7 @@ End::End(const NetV11& net, void* comm, bool sends, const Traffic& traffic)
     ++left_;
   };
   for (const std::vector<Traffic::Slice>& group : traffic.groups) {
-    if (!sends) add(queues_[0], group);
+    if (!sends) add(queues_[group[0].tag % traffic.receive_queues], group);
     for (size_t i = 0; sends && i < group.size(); ++i) add(queues_[group[i].tag], {group[i]});
   }
 }

@@ -50,10 +50,12 @@ struct Traffic {
     uint64_t seed;
   };
 
-  Traffic(uint64_t seed, size_t receives, int tag_count, size_t max_size);
+  Traffic(uint64_t seed, size_t receives, int tag_count, size_t max_size, int group_count = 1);
 
   std::vector<std::vector<Slice>> groups;
   int tags;
+  /// NCCL puts over 8 senders in several groups, and posts each one's receives whether or not another's were refused.
+  int receive_queues;
   size_t capacity;
   size_t window;
 };
@@ -76,7 +78,7 @@ class End {
     void* started = nullptr;
     bool is_flushing = false;
   };
-  /// Requests that are started and tested in order: a tag's sends, or all receives.
+  /// Requests that are started and tested in order: a tag's sends, or the receives of some tags.
   struct Queue {
     std::deque<Request> requests;
     size_t started = 0;
