@@ -56,6 +56,10 @@ Config Config::from_environment(const Config& earlier) {
     warn(fmt::format("TAKETURNS_SILENCE counts as {}, since less would fail healthy peers", to_string(kLeastSilence)));
     config.silence = kLeastSilence;
   }
+  if (const std::string_view text = variable("TAKETURNS_ACCEPT_TIMEOUT"); !text.empty())
+    config.accept_timeout = reading("TAKETURNS_ACCEPT_TIMEOUT", [&] { return parse_duration(text); });
+  if (config.accept_timeout <= Duration{})
+    throw Error(ErrorCode::invalid_argument, "TAKETURNS_ACCEPT_TIMEOUT must be more than zero");
   config.local_processes = launched_local_processes().value_or(kUsualRanksPerHost);
   Settings& settings = config.settings;
   if (settings.ports.first != 0) settings.ports.endpoints = config.local_processes;

@@ -34,6 +34,9 @@ struct Config : JobSettings {
   UserKey user_key;
   /// It means the same as in EndpointOptions.
   int local_processes = 1;
+  /// NCCL calls accept only once both ranks have met, but the sender may still be waiting for a third. This is the
+  /// longest that PyTorch waits by default.
+  Duration accept_timeout = std::chrono::minutes(30);
 };
 
 }  // namespace taketurns::nccl

@@ -44,7 +44,11 @@ Detector::Detector(const Config& config, const Key& key, SharedReactor& home)
     monitor_.emplace(access.transport(), card_.id).set_witness(std::move(witness));
     home_.on_refusal([this](const Address& peer) {
       for (const auto& [fate, subscription] : subscriptions_) {
-        if (fate->target.host == peer) fate->last_refusal = std::chrono::steady_clock::now();
+        const auto refusal = fate->refusals.find({peer.host, peer.port});
+        if (refusal == fate->refusals.end()) continue;
+        refusal->second = std::chrono::steady_clock::now();
+        const auto time_of = [](const auto& entry) { return entry.second; };
+        fate->last_refusal = std::ranges::min_element(fate->refusals, {}, time_of)->second;
       }
     });
   });
@@ -76,6 +80,8 @@ void Detector::stop() {
 std::shared_ptr<PeerFate> Detector::follow(const Identity& peer, const Key& peers_key, bool probes) {
   auto fate = std::make_shared<PeerFate>();
   fate->target = {peer.card(), peer.address(address_), peers_key};
+  fate->refusals[{peer.host, peer.port}] = Time::min();
+  for (const Address& other : peer.other_addresses()) fate->refusals[{other.host, other.port}] = Time::min();
   const PeerRoute route{.address = fate->target.host, .key = peers_key, .is_dialled = probes};
   home_.post([this, fate, peer, route] {
     if (!is_stopped_) subscribe(fate, peer, route);

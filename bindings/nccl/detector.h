@@ -15,7 +15,9 @@ struct PeerFate {
   std::atomic<bool> is_followed = false;  ///< Until then, the witness has not begun to dial it.
   std::atomic<PeerState> state = PeerState::alive;
   std::atomic<bool> is_unreachable = false;
-  std::atomic<Time> last_refusal = Time::min();  ///< When ICMP last said that its UDP port is closed.
+  std::atomic<Time> last_refusal = Time::min();  ///< The earliest of `refusals`.
+  /// When ICMP last said of each of its addresses that the UDP port is closed. It belongs to the home.
+  std::map<Address, Time> refusals;
 };
 
 /// The one failure detector of all the shards. Its monitor lives on the home, to which the calls about a peer are only
@@ -38,8 +40,8 @@ class Detector {
   std::shared_ptr<PeerFate> follow(const Identity& peer, const Key& peers_key, bool probes);
   /// Whether the witness may be about to reach the peer.
   bool is_connecting(const PeerFate& fate) const;
-  /// Whether the peer has never been reached, and its host answers UDP and TCP as it would for closed ports. A firewall
-  /// can do the same, so this is no news for others. Asking keeps the answer fresh.
+  /// Whether the peer has never been reached, and its host answers TCP, and UDP at every address, as for closed ports.
+  /// A firewall can do the same, so this is no news for others. Asking keeps the answer fresh.
   bool seems_closed(const PeerFate& fate) const;
   /// If the peer `has_left` in order, nobody takes its silence for a loss.
   void forget(const std::shared_ptr<PeerFate>& fate, bool has_left);

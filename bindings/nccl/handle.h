@@ -64,11 +64,16 @@ struct Identity {
     return {std::bit_cast<uint64_t>(endpoint), witness_port};
   }
 
-  /// The same with those of further NICs, as a Peer's text. A session tells of the rest.
+  /// Those of further NICs, as far as there is room. A session tells of the rest.
+  std::vector<Address> other_addresses() const {
+    const size_t start = std::min(name().size() + 1, host_name.size());
+    return unpack_hosts({host, port}, std::as_bytes(std::span(host_name)).subspan(start));
+  }
+
+  /// All of them, as a Peer's text.
   std::string addresses(const Address& own) const {
     std::string text = to_string(address(own));
-    const ByteSpan rest = std::as_bytes(std::span(host_name)).subspan(std::min(name().size() + 1, host_name.size()));
-    for (const Address& other : unpack_hosts({host, port}, rest)) text += ',' + to_string(other);
+    for (const Address& other : other_addresses()) text += ',' + to_string(other);
     return text;
   }
 

@@ -54,6 +54,7 @@ constexpr Variable kVariables[] = {
     {"TAKETURNS_KEY_FILE"},
     {"TAKETURNS_STATUS_DIR"},
     {"TAKETURNS_TRANSFER"},
+    {"TAKETURNS_ACCEPT_TIMEOUT"},
     {"TAKETURNS_INNER_PLUGIN"},
     {"TAKETURNS_LOW_CLASS"},
     {"TAKETURNS_HIGH_CLASS"},

@@ -8,7 +8,7 @@
 
 namespace taketurns {
 
-/// The packets that a stream has lost since any of its own arrived.
+/// The packets that a stream has lost since any of its own that was as large arrived.
 struct LostData {
   Time first_sent;            // This is measured by Clock::awake().
   uint32_t datagram = 0;      // The size of the largest.

@@ -56,6 +56,8 @@ class Outbox final : public SendStream, public StreamEnd {
   void on_frame(const Detached& detached);
   void on_frame(const Reset& reset);
 
+  /// For how long the path has dropped all of its data that is of some size.
+  Duration blocked_for() const;
   /// See Reassembly::place_whole_lines(). Call it before the first message.
   void send_whole_lines() { sends_lines_ = true; }
   /// How much of this room a fragment may fill, unless it ends its message.

@@ -154,8 +154,12 @@ bool Outbox::doubts_name() {
 Duration Outbox::note_silence(Duration at_receiver) {
   const Time now = context_.clock.awake();
   last_reached_ = std::max(last_reached_, now - at_receiver);
+  return std::max(now - last_reached_, blocked_for());
+}
+
+Duration Outbox::blocked_for() const {
   const std::optional<LostData> lost = queue_.blocked_since();
-  return std::max(now - last_reached_, lost ? flow_.blocked_for(*lost) : Duration{});
+  return lost ? flow_.blocked_for(*lost) : Duration{};
 }
 
 void Outbox::on_frame(const Detached& detached) {

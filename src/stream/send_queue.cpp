@@ -121,8 +121,10 @@ SendQueue::Position SendQueue::position_in(uint64_t message, uint64_t offset) co
   return offset < bytes_of(message).size() ? Position{message, static_cast<uint32_t>(offset)} : Position{message + 1};
 }
 
+// The short end of a message may pass where nothing else does. Later packets may be smaller than the run's first.
 void SendQueue::on_received(const Fragment& fragment) {
-  losses_in_a_row_ = 0;
+  if (lost_.empty() || fragment.length >= last_loss_.length) losses_in_a_row_ = 0;
+  lost_in_a_row_.datagram = last_loss_.datagram;
   count_as_received(fragment);
 }
 
@@ -153,6 +155,7 @@ void SendQueue::on_lost(const Fragment& fragment, const LostData& packet) {
   if (has_arrived(fragment)) return count_as_received(fragment);
   if (losses_in_a_row_++ == 0) lost_in_a_row_ = packet;
   lost_in_a_row_.datagram = std::max(lost_in_a_row_.datagram, packet.datagram);
+  last_loss_ = {fragment.length, packet.datagram};
   lost_in_a_row_.paused_by_last = packet.paused_by_last;
   if (Fragment* last = lost_.empty() ? nullptr : &lost_.back();
       last != nullptr && last->message == fragment.message && last->offset + last->length == fragment.offset) {

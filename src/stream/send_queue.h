@@ -76,7 +76,7 @@ class SendQueue {
   void on_lost(const Fragment& fragment, const LostData& packet);
   /// The receiver has the first `messages` whole, even if copies of their fragments are lost.
   void on_handed_over(uint64_t messages);
-  /// This is set if several packets have been lost since anything arrived.
+  /// This is set if several packets have been lost since any as large arrived.
   std::optional<LostData> blocked_since() const {
     return losses_in_a_row_ >= kBlockingLosses ? std::optional(lost_in_a_row_) : std::nullopt;
   }
@@ -112,6 +112,10 @@ class SendQueue {
   Ring<Fragment> lost_;
   uint64_t losses_in_a_row_ = 0;
   LostData lost_in_a_row_;
+  struct {
+    uint32_t length = 0;
+    uint32_t datagram = 0;
+  } last_loss_;
   uint64_t arrived_ = 0;  // The receiver is known to have this many messages.
   Position next_;
   Position digested_;

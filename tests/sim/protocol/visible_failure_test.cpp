@@ -1,4 +1,5 @@
 #include "protocol/two_machines.h"
+#include "stream/outbox.h"
 
 namespace taketurns {
 namespace {
@@ -168,6 +169,26 @@ TEST_F(VisibleFailure, AnotherStreamsSmallMessagesDoNotHideBlockedData) {
   run_for(2500ms);
   EXPECT_EQ(failure_of(*sender), ErrorCode::peer_silent);
   EXPECT_GT(small.acknowledged().messages, 0);
+}
+
+// Lost data is cut into packets anew, which leaves short pieces.
+TEST(BlockedData, IsNotHiddenByItsOwnShortPieces) {
+  const std::vector<std::byte> data(1 << 20);
+  for (int phase = 0; phase < 20; ++phase) {
+    TwoMachines pair;
+    pair.a.mtu = Bytes(phase % 2 == 0 ? 9000 : 65'000);
+    pair.a.restart();
+    pair.b.open_sink({.timeout = 3s});
+    SendStream& sender = pair.a.open_sender(pair.b, {.timeout = 3s});
+    if (phase % 3 > 0) dynamic_cast<Outbox&>(sender).send_whole_lines();
+    pair.bed.run_for(1s);
+    for (int round = 0; round < 10; ++round) {
+      for (const size_t size : {0, 1, 1 << 20, 4096, 65'537, 13}) sender.send({std::span(data).first(size)});
+    }
+    pair.bed.run_for(1700us * phase);
+    pair.bed.filter = [](const sim::Datagram& packet) { return packet.bytes.size() < 500; };
+    EXPECT_LT(pair.bed.run_until([&] { return sender.state() == StreamState::failed; }, 60s), 3500ms) << phase;
+  }
 }
 
 TEST(FrozenJob, OutlivesTheShortestTimeout) {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "fixture.h"
+#include "nccl/handle.h"
 #include "support/eventually.h"
 
 namespace taketurns::nccl {
@@ -31,6 +32,58 @@ TEST_P(Connecting, AcceptFailsOnceItsSenderHasGivenUpAndNoOtherDoes) {
       EXPECT_THAT(error.what(), AllOf(HasSubstr("127.0.0.1"), HasSubstr("has given up connecting")));
       EXPECT_EQ(net.try_accept(patient), nullptr);
       for (void* each : {listener, patient}) net.close_listener(each);
+    });
+    if (!permitted) GTEST_SKIP() << "no network namespaces";
+  }
+}
+
+TEST_P(Connecting, AcceptGivesUpOnASenderThatNeverComesButCountsFromItsFirstCall) {
+  set("TAKETURNS_ACCEPT_TIMEOUT", "1s");
+  const Net net(NCCL_PLUGIN, GetParam());
+  HandleBytes handle, unused;
+  void *early = net.listen(handle), *listener = net.listen(unused);
+  const auto began = std::chrono::steady_clock::now();
+  const NetError error = error_of([&] { eventually([&] { return net.try_accept(listener) != nullptr; }); });
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 900ms);
+  EXPECT_EQ(error.result, Result::remote_error);
+  EXPECT_THAT(error.what(), AllOf(HasSubstr("no sender has come"), HasSubstr("TAKETURNS_ACCEPT_TIMEOUT")));
+  net.close_listener(listener);
+  void* const sender = net.connect(handle);
+  net.close_receiver(net.accept(early));
+  net.close_sender(sender);
+}
+
+// The same happens where each host has the first address, as with docker0's.
+TEST_P(Connecting, OutlastsAPauseOfAPeerOneOfWhoseAddressesSeemsClosed) {
+  set("NCCL_SOCKET_IFNAME", "nic");
+  set("TAKETURNS_SILENCE", "1000s");
+  for (const int signal : {SIGSTOP, SIGKILL}) {
+    const bool permitted = run_in_own_network([&] {
+      add_nic(0, "192.0.2.1/24");
+      add_nic(1, "198.51.100.1/24");
+      const OtherRank other([](const Bootstrap& first) {
+        const Net net(NCCL_PLUGIN, GetParam());
+        accept_from(net, first);
+        first.receive();
+      });
+      HandleBytes handle = other.bootstrap().receive();
+      const Identity listener = Handle::read(&handle).listener;
+      ASSERT_THAT(listener.addresses({}), testing::StartsWith("192.0.2.1:"));
+      drop_packets("ip ttl 0");
+      shell(
+          fmt::format("nft 'add rule ip faults in ip daddr 192.0.2.1 udp dport {} reject; "
+                      "add rule ip faults in ip daddr 192.0.2.1 tcp dport {} reject with tcp reset'",
+                      listener.port, listener.witness_port));
+      kill(other.process(), signal);
+      const Net net(NCCL_PLUGIN, GetParam());
+      const auto is_connected = [&] { return net.try_connect(handle) != nullptr; };
+      if (signal == SIGKILL) {
+        EXPECT_THAT(error_of([&] { eventually(is_connected); }).what(), HasSubstr("ports are closed"));
+        return;
+      }
+      EXPECT_FALSE(eventually(is_connected, 6s));
+      kill(other.process(), SIGCONT);
+      net.close_sender(net.connect(handle));
     });
     if (!permitted) GTEST_SKIP() << "no network namespaces";
   }

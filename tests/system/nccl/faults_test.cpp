@@ -2,7 +2,6 @@
 #include "fixture.h"
 #include "nccl/handle.h"
 #include "support/eventually.h"
-#include "support/known_fault.h"
 
 namespace taketurns::nccl {
 namespace {
@@ -167,7 +166,7 @@ TEST_F(Faults, ASendOfWhichNothingPassesFailsAtTheSilence) {
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
 
-TEST_P(OneEnd, OpenBugFailsLateWhileTheShortEndsOfItsSlicesPass) {
+TEST_P(OneEnd, FailsAtTheSilenceThoughTheShortEndsOfItsSlicesPass) {
   set("TAKETURNS_SILENCE", "6s");
   const bool permitted = run_in_own_network([&] {
     start(100);
@@ -176,7 +175,7 @@ TEST_P(OneEnd, OpenBugFailsLateWhileTheShortEndsOfItsSlicesPass) {
     const Clock::time_point after = Clock::now();
     EXPECT_EQ(error_of([&] { carry(channels_); }).result, Result::remote_error);
     EXPECT_GT(Clock::now() - before, 5500ms);
-    expect_known_fault(Clock::now() - after > 8s, "it failed over 2 s after the silence", Shows::by_chance);
+    EXPECT_LT(Clock::now() - after, 8s);
   });
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }

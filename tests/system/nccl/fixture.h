@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <set>
@@ -53,6 +54,13 @@ inline std::string output_of(const char* command) {
 /// Carrier comes a moment after a link is set up.
 inline std::string wait_for_link(const std::string& name) {
   return "until ip link show " + name + " | grep -q 'state UP'; do sleep 0.01; done;";
+}
+
+inline void add_nic(int number, const std::string& address) {
+  shell(fmt::format("ip link add nic{0} type veth peer name far{0}; ip link set far{0} addrgenmode none up;"
+                    "ip addr add {1} dev nic{0}; ip link set nic{0} up;",
+                    number, address) +
+        wait_for_link(fmt::format("nic{}", number)));
 }
 
 inline void drop_packets(const std::string& which) {

@@ -8,13 +8,6 @@ namespace {
 
 using LostNics = PluginTest;
 
-void add_nic(int number, const std::string& address) {
-  shell(fmt::format("ip link add nic{0} type veth peer name far{0}; ip link set far{0} addrgenmode none up;"
-                    "ip addr add {1} dev nic{0}; ip link set nic{0} up;",
-                    number, address) +
-        wait_for_link(fmt::format("nic{}", number)));
-}
-
 void lose_link(int number) {
   shell(fmt::format("ip link set far{0} down; while ip link show nic{0} | grep -q 'state UP'; do sleep 0.01; done",
                     number));

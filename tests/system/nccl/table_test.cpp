@@ -63,7 +63,7 @@ TEST_P(Table, ASendLargerThanItsReceiveFailsBothEndsWhicheverComesFirst) {
   const Net net(NCCL_PLUGIN, GetParam());
   for (const bool receive_is_first : {true, false}) {
     const Link link(net);
-    std::vector<std::byte> large(5000), small(4999);
+    std::vector<std::byte> large(5000), small(4999), beyond_what_is_held(5 << 20);
     void* receive = receive_is_first ? net.irecv(link.receiver, small) : nullptr;
     void* send = net.isend(link.sender, large);
     std::this_thread::sleep_for(20ms);
@@ -71,7 +71,9 @@ TEST_P(Table, ASendLargerThanItsReceiveFailsBothEndsWhicheverComesFirst) {
     EXPECT_EQ(error_of([&] { net.wait(receive); }).result, Result::invalid_usage);
     const NetError error = error_of([&] {
       net.wait(send);
-      while (!receive_is_first) net.wait(net.isend(link.sender, {}));  // It was done once its receiver held it.
+      if (receive_is_first) return;
+      // It was done once its receiver held it. This one is too large to be held, so only the error can end it.
+      net.wait(net.isend(link.sender, beyond_what_is_held));
     });
     EXPECT_THAT(error.what(), HasSubstr("5000"));
     EXPECT_EQ(error_of([&] { net.register_memory(link.sender, large, 2); }).result, Result::invalid_usage);
