@@ -17,8 +17,8 @@ constexpr std::pair<Duration, Duration> kAttemptTime{250ms, 1s};
 constexpr Duration kKeepAddressFor = 1s;
 // A responder that the name has already led to is doubted only for this long.
 constexpr Duration kPatienceWithKnownResponder = 1s;
-// A visit to the other addresses takes at most this long for each.
-constexpr Duration kMaxVisit = 2s;
+// A responder that the name still lists gets this long to answer before another is taken: two of its heartbeats.
+constexpr Duration kHeadStart = 250ms;
 // A host may have several addresses, so the one in use gets this long to answer before an invitation is followed.
 constexpr Duration kInvitationDelay = 150ms;
 
@@ -48,6 +48,12 @@ void Destination::on_challenged() {
   if (is_in(Visit::Phase::seeking) && address_ != answered_) visit_.until = next_move_;
 }
 
+bool Destination::holds_back_stranger() {
+  if (given_ || !fallback()) return false;
+  stranger_since_ = stranger_since_.value_or(clock_.now());
+  return clock_.now() < *stranger_since_ + kHeadStart;
+}
+
 void Destination::on_answered(const Address& address) {
   invited_to_.reset();
   if (!silent_since_ && answered_ == address && (!given_ || address_ == address)) return;
@@ -61,7 +67,7 @@ void Destination::on_answered(const Address& address) {
 void Destination::on_session_moved(const std::optional<Address>& from) {
   tries_others_until_ = Time::min();
   if (is_in(Visit::Phase::seeking)) {
-    visit_ = {Visit::Phase::away, clock_.now() + kMaxVisit * std::ssize(name_.addresses()), from};
+    visit_ = {.phase = Visit::Phase::away, .from = from};
   } else if (!is_visiting() || visit_.from == answered_) {
     visit_ = {};
   }
@@ -94,7 +100,7 @@ bool Destination::vouches(Time opened, Duration patience) {
 }
 
 void Destination::visit_others() {
-  if (!is_in(Visit::Phase::seeking) && !is_visiting()) visit_ = {Visit::Phase::owed, kNever};
+  if (!is_in(Visit::Phase::seeking) && !is_visiting()) visit_ = {Visit::Phase::owed};
 }
 
 // The first that answers gets the Offers. If it takes none, try_others() leads on through the rest, and back.
@@ -192,12 +198,14 @@ void Destination::take_lookup(Time now) {
 }
 
 void Destination::try_next_address(Time now) {
+  if (is_visiting() && address_ == visit_.from && !silent_since_) visit_ = {};
   auto next = std::ranges::find(name_.addresses(), address_);
   if (next != name_.addresses().end() && ++next == name_.addresses().end()) {
     attempt_time_ = std::min(2 * attempt_time_, kAttemptTime.second);
   }
   address_ = next != name_.addresses().end() ? *next : name_.addresses().front();
   next_move_ = now + attempt_time_;
+  stranger_since_.reset();
 }
 
 }  // namespace taketurns

@@ -22,6 +22,9 @@ class Destination {
   void on_unanswered();
   /// A handshake with address() is under way, so the search waits for it to finish.
   void on_challenged();
+  /// Another responder than the session's has answered at address(). Returns whether it must still wait, since the
+  /// outage that has just ended may have hidden both.
+  bool holds_back_stranger();
   /// The flow's session is at this address, and has been answered.
   void on_answered(const Address& address);
   /// Call this before on_answered() if the session is with another endpoint than the last one.
@@ -36,7 +39,7 @@ class Destination {
   /// Whether the name lists this address, and the session's responder is not known to be there.
   bool may_lead_to_another(const Address& address) const;
   /// Whether the session has left a responder that still answers, for such a visit.
-  bool is_visiting() const { return is_in(Visit::Phase::away); }
+  bool is_visiting() const { return is_in(Visit::Phase::away) && name_.lists(visit_.from); }
 
   /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
   /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
@@ -67,11 +70,11 @@ class Destination {
       none,
       owed,     // It begins once the name has been resolved again.
       seeking,  // The other addresses are greeted.
-      away,     // The session is with a standby.
+      away,     // The session is with a standby, until it is back or has tried that in vain.
     };
 
     Phase phase = Phase::none;
-    Time until;  // The phase ends by itself then, since nobody may answer, or the first responder may die.
+    Time until = kNever;  // The seeking ends then, if nobody has answered.
     std::optional<Address> from;
   };
 
@@ -98,6 +101,7 @@ class Destination {
   Time stream_waits_until_ = Time::min();
   Time tries_others_until_ = Time::min();
   Visit visit_;
+  std::optional<Time> stranger_since_;  // At address().
   Duration poll_interval_{};
   Duration lookup_interval_{};
   Duration attempt_time_{};

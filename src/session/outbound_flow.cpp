@@ -268,9 +268,10 @@ bool OutboundFlow::on_handshake(const Rail& from, PortIndex port, const Handshak
       destination_.on_same_responder(from);
       return true;
     }
-    const bool awaits_memory = local_.on_challenged(*destination_.address(), reply.responder);
-    if (awaits_memory || std::exchange(ours.token, theirs.token) != theirs.token) {
-      if (!awaits_memory) send_hello(port);
+    const bool must_wait = (reply.responder != responder_ && destination_.holds_back_stranger()) ||
+                           local_.on_challenged(*destination_.address(), reply.responder);
+    if (must_wait || std::exchange(ours.token, theirs.token) != theirs.token) {
+      if (!must_wait) send_hello(port);
       destination_.on_challenged();
       hello_schedule_.reset();  // The responder is alive, so a lost Hello should be repeated soon.
       connect_timer_.set(context_.clock.now() + kReplyTimeWithoutSession + context_.clock.patience());

@@ -9,13 +9,28 @@
 namespace taketurns {
 namespace {
 
+enum class Outage : uint8_t {
+  sender_frozen,
+  all_cut,
+  receiver_frozen,
+  both_frozen,
+  cut_to_receiver,
+  cut_from_receiver
+};
+
 class Outages : NamedPeer {
  public:
   explicit Outages(uint64_t seed) : random_(seed) {
     if (random_.chance(0.5)) c_.open_sink({}, "ephemeral");
     open("durable", kDurable);
-    open("ephemeral", {});
+    if (random_.chance(0.5)) open("ephemeral", {});
     deliver_all("at the start");
+  }
+
+  /// It would rightly be offered the stream if the receiver alone were away, so that no longer happens.
+  void add_waiting_standby() {
+    c_.open_sink(kDurable, "durable");
+    has_waiting_standby_ = true;
   }
 
   void play() {
@@ -26,7 +41,7 @@ class Outages : NamedPeer {
       // The next outage then meets a visit or a search that is under way.
       if (random_.chance(0.3)) play_outage(3s);
       deliver_all(outage);
-      if (!testing::Test::HasFailure() && random_.chance(0.2)) restart_receiver();
+      if (!testing::Test::HasFailure() && !has_waiting_standby_ && random_.chance(0.2)) restart_receiver();
     }
   }
 
@@ -54,20 +69,20 @@ class Outages : NamedPeer {
 
   std::string play_outage(Duration longest = 12s) {
     const Duration length = random_.up_to(longest);
-    const uint64_t kind = random_.below(6);
-    if (kind == 0 || kind == 2) a.host.pause();
-    if (kind == 1 || kind == 2) b.host.pause();
-    if (kind >= 3) {
-      bed.filter = [this, kind](const sim::Datagram& packet) {
-        return kind != 3 && (kind == 4 ? packet.to : packet.from) != b.host.id();
-      };
-    }
+    const auto kind = static_cast<Outage>(random_.below(has_waiting_standby_ ? 2 : 6));
+    if (kind == Outage::sender_frozen || kind == Outage::both_frozen) a.host.pause();
+    if (kind == Outage::receiver_frozen || kind == Outage::both_frozen) b.host.pause();
+    bed.filter = [this, kind](const sim::Datagram& packet) {
+      return kind != Outage::all_cut && (kind != Outage::cut_to_receiver || packet.to != b.host.id()) &&
+             (kind != Outage::cut_from_receiver || packet.from != b.host.id());
+    };
     if (random_.chance(0.3)) lookup_time_ = 5s;
     bed.run_for(length);
     bed.filter = nullptr;
     for (Machine* machine : {&a, &b}) machine->host.resume();
     lookup_time_ = random_.chance(0.2) ? random_.up_to(2s) : Duration(1ms);
-    return fmt::format("after {} of outage {}, with {} addresses", to_string(length), kind, addresses_.size());
+    return fmt::format("after {} of outage {}, with {} addresses", to_string(length), fmt::underlying(kind),
+                       addresses_.size());
   }
 
   void deliver_all(const std::string& when) {
@@ -81,6 +96,7 @@ class Outages : NamedPeer {
 
   Random random_;
   int opened_ = 0;
+  bool has_waiting_standby_ = false;
   Machine& d_ = bed.add_machine();
   std::vector<const Sink*> sinks_;
 };
@@ -89,6 +105,16 @@ TEST(NameSearch, NoStreamFailsWhileItsReceiverLives) {
   for (const uint64_t seed : seeds(100)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Outages(seed).play();
+    if (HasFailure()) break;
+  }
+}
+
+TEST(NameSearch, NoStandbyGetsAStreamForAnOutageAtItsSender) {
+  for (const uint64_t seed : seeds(100)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Outages outages(seed);
+    outages.add_waiting_standby();
+    outages.play();
     if (HasFailure()) break;
   }
 }

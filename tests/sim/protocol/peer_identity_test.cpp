@@ -150,6 +150,19 @@ TEST_F(PeerIdentity, AVisitGivesNoStreamToAStandbyThatWaits) {
   EXPECT_NE(time_to_deliver(sender, sink), kForever);
 }
 
+TEST_F(PeerIdentity, AStandbyTakesOverIfTheReceiverDiesDuringAVisit) {
+  SendStream& sender = attach();
+  bed.run_for(100ms);
+  addresses_.push_back(c_.host.address());
+  const Sink& standby = c_.open_sink(kDurable);
+  a.host.pause();
+  bed.run_for(4s);
+  a.host.resume();
+  ASSERT_NE(bed.run_until([&] { return sender.status().peer == c_.host.address(); }), kForever);
+  b.host.kill();
+  EXPECT_LT(time_to_deliver(sender, standby), kSuccessorsWait + 2s);
+}
+
 TEST_P(AbsentPair, GoesOnBesideADeadStandby) {
   c_.host.kill();
   EXPECT_TRUE(delivers_after_an_absence({c_.host.address(), b.host.address()}));
