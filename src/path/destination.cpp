@@ -17,6 +17,8 @@ constexpr std::pair<Duration, Duration> kAttemptTime{250ms, 1s};
 constexpr Duration kKeepAddressFor = 1s;
 // A responder that the name has already led to is doubted only for this long.
 constexpr Duration kPatienceWithKnownResponder = 1s;
+// A tour waits this long at an address that does not answer.
+constexpr Duration kVisitTime = 500ms;
 // A responder that the name still lists gets this long to answer before another is taken: two of its heartbeats.
 constexpr Duration kHeadStart = 250ms;
 // A host may have several addresses, so the one in use gets this long to answer before an invitation is followed.
@@ -43,10 +45,7 @@ void Destination::on_unanswered() {
   search_.set_by(next_lookup_);
 }
 
-void Destination::on_challenged() {
-  next_move_ = std::max(next_move_, clock_.now() + kAttemptTime.second);
-  if (is_in(Visit::Phase::seeking) && address_ != answered_) visit_.until = next_move_;
-}
+void Destination::on_challenged() { next_move_ = std::max(next_move_, clock_.now() + kAttemptTime.second); }
 
 bool Destination::holds_back_stranger() {
   if (given_ || !fallback()) return false;
@@ -60,17 +59,10 @@ void Destination::on_answered(const Address& address) {
   // Whatever silenced the peer may have taken the query too, and a resolver repeats that only after seconds.
   if (silent_since_ && name_.last_began() >= *silent_since_) name_.drop_lookup();
   silent_since_.reset();
-  if (const std::optional<Address> left = std::exchange(answered_, address); left != address) on_session_moved(left);
+  if (std::exchange(answered_, address) != address) tries_others_until_ = Time::min();
+  if (is_touring() && address == tour_.home && tour_.unvisited.empty()) tour_ = {};
+  if (is_touring()) search_.set_now();
   if (!is_searching() && std::exchange(address_, address) != address) on_moved_();
-}
-
-void Destination::on_session_moved(const std::optional<Address>& from) {
-  tries_others_until_ = Time::min();
-  if (is_in(Visit::Phase::seeking)) {
-    visit_ = {.phase = Visit::Phase::away, .from = from};
-  } else if (!is_visiting() || visit_.from == answered_) {
-    visit_ = {};
-  }
 }
 
 // The flow's first lookup has only just ended, unless there was time for a second.
@@ -94,39 +86,47 @@ bool Destination::vouches(Time opened, Duration patience) {
     return false;
   }
   if (name_.asked_as_of() < doubted_at_ && now - doubted_at_ < patience) return false;
-  if (seeks_standby()) return false;
+  if (tour_.phase == Tour::Phase::owed) begin_tour();
+  if (is_touring() && !is_visiting()) return false;
   if (!is_confirmed()) return !name_.is_unknown() && now - responder_since_ >= patience;
   return name_.last_ended() >= opened || now - name_.last_began() >= std::min(patience, kPatienceWithKnownResponder);
 }
 
 void Destination::visit_others() {
-  if (!is_in(Visit::Phase::seeking) && !is_visiting()) visit_ = {Visit::Phase::owed};
+  if (!is_touring()) tour_ = {Tour::Phase::owed, answered_};
 }
 
-// The first that answers gets the Offers. If it takes none, try_others() leads on through the rest, and back.
-bool Destination::seeks_standby() {
-  if (!is_in(Visit::Phase::owed)) return is_in(Visit::Phase::seeking);
-  const auto others = std::ssize(name_.addresses()) - 1;
-  if (silent_since_) return others > 0;
-  if (others == 0) {
-    visit_ = {};
-    return false;
+void Destination::begin_tour() {
+  tour_.unvisited = name_.addresses();
+  if (std::erase(tour_.unvisited, tour_.home) == 0 || tour_.unvisited.empty()) {
+    tour_ = {};
+    return;
   }
-  aliases_.clear();
-  attempt_time_ = kAttemptTime.first;
-  next_move_ = clock_.now();
-  visit_ = {Visit::Phase::seeking, next_move_ + 2 * attempt_time_ * others};
+  tour_.phase = Tour::Phase::under_way;
+  if (silent_since_ || is_visiting()) return;
+  address_ = tour_.unvisited.front();
+  next_move_ = clock_.now() + kVisitTime;
   search_.set_now();
-  return true;
+  on_moved_();
+}
+
+// The present address has had its time. An outage of this host does not count, since the session is silent then.
+void Destination::continue_tour(Time now) {
+  const bool has_tried_to_return = address_ == tour_.home && tour_.unvisited.empty();
+  std::erase_if(tour_.unvisited, [this](const Address& other) { return other == address_ || !name_.lists(other); });
+  if (has_tried_to_return || (tour_.unvisited.empty() && !is_visiting())) {
+    tour_ = {};
+    address_ = answered_;
+    return;
+  }
+  address_ = tour_.unvisited.empty() ? tour_.home : tour_.unvisited.front();
+  next_move_ = now + kVisitTime;
 }
 
 void Destination::on_same_responder(const Address& address) {
-  if (!may_lead_to_another(address)) return;
-  aliases_.push_back(address);
-  if (!is_in(Visit::Phase::seeking)) return;
-  if (std::ranges::none_of(name_.addresses(), [this](const Address& other) { return may_lead_to_another(other); }))
-    visit_ = {};
-  if (address_ == address) next_move_ = clock_.now();
+  if (may_lead_to_another(address)) aliases_.push_back(address);
+  if (!is_touring() || address_ != address) return;
+  next_move_ = clock_.now();
   search_.set_now();
 }
 
@@ -167,7 +167,8 @@ void Destination::return_to_fallback() {
 }
 
 bool Destination::is_searching() const {
-  return silent_since_ || is_in(Visit::Phase::seeking) ||
+  const bool stays_for_visit = std::ranges::find(tour_.unvisited, answered_) != tour_.unvisited.end();
+  return silent_since_ || (is_touring() && !stays_for_visit) ||
          clock_.now() < (name_.lists(answered_) ? tries_others_until_ : stream_waits_until_);
 }
 
@@ -198,7 +199,7 @@ void Destination::take_lookup(Time now) {
 }
 
 void Destination::try_next_address(Time now) {
-  if (is_visiting() && address_ == visit_.from && !silent_since_) visit_ = {};
+  if (is_touring() && !silent_since_) return continue_tour(now);
   auto next = std::ranges::find(name_.addresses(), address_);
   if (next != name_.addresses().end() && ++next == name_.addresses().end()) {
     attempt_time_ = std::min(2 * attempt_time_, kAttemptTime.second);

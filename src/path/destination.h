@@ -32,14 +32,15 @@ class Destination {
 
   /// The same responder is back after a long absence. The name vouches for it once a new lookup has ended.
   void doubt() { doubted_at_ = clock_.now(); }
-  /// After that lookup, the name's other addresses are visited first, since a standby may have taken over.
+  /// After that lookup, each of the name's other addresses is visited first, since a standby may have taken over.
+  /// The flow stays with one that answers until try_others().
   void visit_others();
   /// The session's own responder has answered at this address, so no standby is there.
   void on_same_responder(const Address& address);
   /// Whether the name lists this address, and the session's responder is not known to be there.
   bool may_lead_to_another(const Address& address) const;
   /// Whether the session has left a responder that still answers, for such a visit.
-  bool is_visiting() const { return is_in(Visit::Phase::away) && name_.lists(visit_.from); }
+  bool is_visiting() const { return is_touring() && answered_ != tour_.home; }
 
   /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
   /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
@@ -65,23 +66,22 @@ class Destination {
   void return_to_fallback();
 
  private:
-  struct Visit {
+  struct Tour {
     enum class Phase : uint8_t {
       none,
-      owed,     // It begins once the name has been resolved again.
-      seeking,  // The other addresses are greeted.
-      away,     // The session is with a standby, until it is back or has tried that in vain.
+      owed,  // It begins once the name has been resolved again.
+      under_way,
     };
 
     Phase phase = Phase::none;
-    Time until = kNever;  // The seeking ends then, if nobody has answered.
-    std::optional<Address> from;
+    std::optional<Address> home;
+    std::vector<Address> unvisited;
   };
 
-  bool is_in(Visit::Phase phase) const { return visit_.phase == phase && clock_.now() < visit_.until; }
-  void on_session_moved(const std::optional<Address>& from);
+  bool is_touring() const { return tour_.phase == Tour::Phase::under_way && name_.lists(tour_.home); }
+  void begin_tour();
+  void continue_tour(Time now);
   bool is_searching() const;
-  bool seeks_standby();
   void search();
   void take_lookup(Time now);
   void try_next_address(Time now);
@@ -100,7 +100,7 @@ class Destination {
   Time doubted_at_ = Time::min();
   Time stream_waits_until_ = Time::min();
   Time tries_others_until_ = Time::min();
-  Visit visit_;
+  Tour tour_;
   std::optional<Time> stranger_since_;  // At address().
   Duration poll_interval_{};
   Duration lookup_interval_{};

@@ -143,7 +143,7 @@ void Outbox::on_frame(const Status& status) {
 bool Outbox::doubts_name() {
   if (!flow_.destination().has_name() || !fence_.lease().was_lost(liveness_.unserved())) return false;
   flow_.doubt_name();
-  if (std::exchange(has_doubted_name_, true) || flow_.responder() != responder_) return true;
+  if (flow_.responder() != responder_ || std::exchange(has_doubted_name_, true)) return true;
   flow_.visit_standbys();
   liveness_.excuse_silence();
   return true;

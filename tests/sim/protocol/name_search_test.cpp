@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/random.h"
+#include "durable/lease.h"
 #include "promises/seeds.h"
 #include "protocol/named_peer.h"
 
@@ -115,6 +116,48 @@ TEST(NameSearch, NoStandbyGetsAStreamForAnOutageAtItsSender) {
     Outages outages(seed);
     outages.add_waiting_standby();
     outages.play();
+    if (HasFailure()) break;
+  }
+}
+
+/// Both ends are away while a new pair takes over, and the name lists its receiver among other addresses.
+class ReplacedPair : NamedPeer {
+ public:
+  explicit ReplacedPair(uint64_t seed) {
+    Random random(seed);
+    const Sink& sink = b.open_sink(kDurable);
+    SendStream& sender = open_by_name(kDurable);
+    if (random.chance(0.5)) {
+      b.open_sink({}, "log");
+      open_by_name({}, "log");
+    }
+    bed.run_for(110ms);
+    for (const Address& other : {c_.host.address(), bed.add_machine().host.address(), bed.add_machine().host.address(),
+                                 c_.host.address().with_port(1)}) {
+      if (other == c_.host.address() || random.chance(0.6))
+        addresses_.insert(addresses_.begin() + random.below(addresses_.size() + 1), other);
+    }
+    if (random.chance(0.5)) a.host.pause();
+    bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
+    b.host.pause();
+    const Sink& standby = c_.open_sink(kDurable);
+    EXPECT_NE(time_to_deliver(open_successor(), standby), kForever);
+    bed.run_for(kSuccessorsWait + random.up_to(3s));
+
+    lookup_time_ = random.chance(0.3) ? random.up_to(1500ms) : Duration(1ms);
+    bed.filter = nullptr;
+    a.host.resume();
+    bed.run_for(random.chance(0.5) ? random.up_to(3s) : Duration{});
+    b.host.resume();
+    EXPECT_TRUE(sender.status().error || time_to_deliver(sender, sink, 25s) == kForever);
+    EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
+  }
+};
+
+TEST(NameSearch, AReplacedPairDeliversNothingIfTheNameListsItsSuccessor) {
+  for (const uint64_t seed : seeds(200)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const ReplacedPair history(seed);
     if (HasFailure()) break;
   }
 }

@@ -23,6 +23,16 @@ class NamedPeer : protected TwoMachines {
   SendStream& open_by_name(const StreamOptions& options, const std::string& name = "s") {
     return *senders_.emplace_back(a.transport->open_sender(std::string("worker:7000"), name, {options}));
   }
+  /// Returns a durable stream on a new machine, from which the name leads to `c_`.
+  SendStream& open_successor() {
+    Machine& successor = bed.add_machine();
+    successor.host.set_name_server([this](const std::string&) {
+      std::promise<std::vector<Address>> answer;
+      answer.set_value({c_.host.address()});
+      return answer.get_future();
+    });
+    return *senders_.emplace_back(successor.transport->open_sender(std::string("worker:7000"), "s", {kDurable}));
+  }
   /// Returns a durable stream that is attached to `b`, and has sent nothing.
   SendStream& attach(bool accepts_new_peer = true) {
     b.open_sink(kDurable);

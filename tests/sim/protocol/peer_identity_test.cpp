@@ -114,14 +114,7 @@ TEST_P(AbsentPair, AsksAStandbyFirstAndSparesItsOtherStreams) {
   EXPECT_FALSE(delivers_after_an_absence({b.host.address(), c_.host.address()}, [this] {
     bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
     const Sink& standby = c_.open_sink(kDurable);
-    Machine& successor = bed.add_machine();
-    successor.host.set_name_server([this](const std::string&) {
-      std::promise<std::vector<Address>> answer;
-      answer.set_value({c_.host.address()});
-      return answer.get_future();
-    });
-    senders_.push_back(successor.transport->open_sender(std::string("worker:7000"), "s", {kDurable}));
-    EXPECT_NE(time_to_deliver(*senders_.back(), standby), kForever);
+    EXPECT_NE(time_to_deliver(open_successor(), standby), kForever);
   }));
   EXPECT_EQ(failure_of(*sender_), ErrorCode::fenced);
   EXPECT_LT(time_to_deliver(log, log_sink), 100ms);
@@ -155,9 +148,9 @@ TEST_F(PeerIdentity, AStandbyTakesOverIfTheReceiverDiesDuringAVisit) {
   bed.run_for(100ms);
   addresses_.push_back(c_.host.address());
   const Sink& standby = c_.open_sink(kDurable);
-  a.host.pause();
+  cut_both_ways();
   bed.run_for(4s);
-  a.host.resume();
+  bed.filter = nullptr;
   ASSERT_NE(bed.run_until([&] { return sender.status().peer == c_.host.address(); }), kForever);
   b.host.kill();
   EXPECT_LT(time_to_deliver(sender, standby), kSuccessorsWait + 2s);
