@@ -30,5 +30,6 @@ Without the slow second sample, a policer of 10 to 30 Mbit/s passed for a lossy 
 `doctor/doctor-overflows-a-policer-with-its-full-packets`. Counting two lost marked packets too blamed the DSCP for random loss
 (`doctor/doctor-blames-the-dscp-for-random-loss`, by the tester of this change). Marked losses are now weighed against the probes' too.
 
-What is left is **still open**: on a round trip of 10 ms, a loss of 0.5% is only a note (`doctor/doctor-misses-light-loss-of-full-packets-on-a-long-path`).
-To confirm 0.2% with one round at a time would take over 10 s each way.
+That left a loss of 0.5% on a round trip of 10 ms as only a note (`doctor/doctor-misses-light-loss-of-full-packets-on-a-long-path`), since one round at a time gives 200 packets in 2 s.
+A light loss is now confirmed at half the first sample's pace instead, evenly spaced and for up to 5 s. A policer passes that, since it passed more before. Only a loss of over 5% still gets one round at a time.
+The first sample lasts 200 round trips, up to 5 s. The script now sees 10 losses in 2,048 packets, and the policers of 10 to 30 Mbit/s still pass.

@@ -17,6 +17,8 @@ Finding judge_class(const End& from) {
   const std::string otherwise = fmt::format("If you cannot, set {}.", setting("own_class", "0"));
   const std::optional<BesideTcp>& trial = from.outbound.beside_tcp;
   const std::optional<Load>& alone = from.outbound.load;
+  if (!trial && from.outbound.ports_without_class > 0)
+    return {"class", Verdict::unknown, "Its packets do not pass, so it was not tried beside TCP."};
   if (!trial || !alone) return {"class", Verdict::unknown, "No load was sent, so it was not tried beside TCP."};
   if (!trial->connected) {
     return {"class", Verdict::unknown, "No TCP connection could be made to the number of the doctor's UDP port."};

@@ -49,11 +49,15 @@ std::unique_ptr<Link> connect(const Options& options) {
 
 Direction measure_direction(Conversation& conversation, const Settings& settings) {
   Direction direction;
-  const std::vector<WorkingPort> ports = survey_paths(conversation, direction);
+  std::vector<WorkingPort> ports = survey_paths(conversation, direction);
   if (ports.empty()) return direction;
 
   const int routers = std::ranges::max(direction.ports, {}, &Port::routers).routers;
   direction.hops = trace_routes(conversation, settings.ports, routers, direction.round_trip);
+  // If no packet of the data's class passes, plain ones still show what else is wrong.
+  std::vector<WorkingPort> marked = ports_that_pass(conversation, ports, settings.dscp);
+  direction.ports_without_class = static_cast<int>(ports.size() - marked.size());
+  if (!marked.empty()) ports = std::move(marked);
   direction.mtu = measure_mtu(conversation, ports);
   if (!direction.mtu) return direction;
 
@@ -64,9 +68,9 @@ Direction measure_direction(Conversation& conversation, const Settings& settings
     const LoadShape shape{.ports = ports,
                           .packet_size = packet_size,
                           .in_batches = direction.batches && direction.batches->arrive,
-                          .data_dscp = settings.dscp,
+                          .port_range = settings.ports,
                           .mark = settings.ack_dscp != 0 ? std::optional(settings.ack_dscp) : std::nullopt};
-    measure_loads(conversation, shape, settings.own_class, direction);
+    measure_loads(conversation, shape, settings.own_class && ports.front().dscp != 0, direction);
   }
   return direction;
 }

@@ -57,7 +57,7 @@ class Ramp {
     const Rate light = std::max(path_rate * kLightLoad, shape_.packet_size / (kLongSpell / 20));
     send_spell(light, kShortSpell);
     const Duration empty = from_wire(tally_.least_delay);
-    const TcpSource source(local_address(link_.network().socket().descriptor()), link_.peer());
+    const TcpSource source(local_address(link_.network().socket().descriptor()), shape_.port_range, link_.peer());
     conversation_.wait(now() + kTcpStart);
     if (!source.is_sending()) return {};
 
@@ -93,7 +93,7 @@ class Ramp {
         next_mark = now() + kMarkInterval;
         send({.dscp = *shape_.mark}, /*is_mark=*/true);
       }
-      send({.size = shape_.packet_size, .count = count, .dscp = shape_.data_dscp}, /*is_mark=*/false);
+      send({.size = shape_.packet_size, .count = count}, /*is_mark=*/false);
       load.sent += batch;
     }
     load.was_interrupted |= now() - std::max(last_sent, began + span) > kMaxGap;
@@ -107,6 +107,7 @@ class Ramp {
   void send(SendOptions options, bool is_mark) {
     const WorkingPort& port = shape_.ports[(is_mark ? marks_++ : batches_++) % shape_.ports.size()];
     options.port = port.index;
+    if (!is_mark) options.dscp = port.dscp;
     link_.send(Filler{spell_, to_wire(now().time_since_epoch() + port.least_delay), is_mark}, options);
   }
 

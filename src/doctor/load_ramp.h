@@ -8,7 +8,7 @@ struct LoadShape {
   std::vector<WorkingPort> ports;
   Bytes packet_size;
   bool in_batches = true;
-  int data_dscp = 0;
+  PortRange port_range;
   std::optional<int> mark;  ///< The DSCP of a few small packets among the data.
 };
 

@@ -125,12 +125,13 @@ struct Marks {
 /// The share of lost packets from which a path needs a change.
 inline constexpr double kHeavyLoss = 0.002;
 
-/// Equal numbers of small plain packets, full ones and marked ones, and how many of each went unanswered.
+/// Equal numbers of several kinds of packet, and how many of each went unanswered. The full ones have the data's DSCP.
 struct PacketKinds {
   int sent = 0;
   int plain_lost = 0;
   int full_lost = 0;
-  int marked_lost = 0;
+  int marked_lost = 0;  ///< These two kinds are small, and have the DSCP of acks and of data.
+  int data_lost = 0;
 
   /// Whether that count of losses is more than the plain packets' by more than chance.
   bool is_excessive(int lost) const {
@@ -143,6 +144,7 @@ struct PacketKinds {
 
   static void fields(auto& self, auto& visit) {
     TAKETURNS_FIELD(sent), TAKETURNS_FIELD(plain_lost), TAKETURNS_FIELD(full_lost), TAKETURNS_FIELD(marked_lost);
+    TAKETURNS_FIELD(data_lost);
   }
 };
 
@@ -193,7 +195,9 @@ struct Direction {
   std::vector<Hop> hops;
   std::optional<Mtu> mtu;
   std::optional<Batches> batches;
-  std::optional<Marks> marks;
+  std::optional<Marks> marks;  ///< Of acks.
+  std::optional<Marks> data_marks;
+  int ports_without_class = 0;  ///< Working ports whose packets vanish if they have the data's DSCP.
   std::optional<PacketKinds> kinds;
   std::optional<Load> load;            ///< The heaviest that was sent.
   std::optional<Load> half_size_load;  ///< A little under the rate that it found, in packets of half the size.
@@ -220,6 +224,7 @@ struct Direction {
     TAKETURNS_FIELD(ports), TAKETURNS_FIELD(dropped_by_socket);
     TAKETURNS_FIELD(round_trip), TAKETURNS_FIELD(jitter), TAKETURNS_FIELD(hops);
     TAKETURNS_FIELD(mtu), TAKETURNS_FIELD(batches), TAKETURNS_FIELD(marks), TAKETURNS_FIELD(kinds);
+    TAKETURNS_FIELD(data_marks), TAKETURNS_FIELD(ports_without_class);
     TAKETURNS_FIELD(load), TAKETURNS_FIELD(half_size_load), TAKETURNS_FIELD(beside_tcp);
   }
 };

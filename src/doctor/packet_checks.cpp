@@ -15,7 +15,7 @@ constexpr int kBatchSize = 4;
 /// The path was silent, so the check has no result.
 struct PathFailed {};
 
-/// Returns the echo of the last of these packets, or nothing if they vanish. A small companion follows each attempt on
+/// Returns the echo of the last of these packets, or nothing if they vanish. A plain companion follows each attempt on
 /// the same path, and only an attempt whose companion is answered counts. So an outage or a late peer is not taken for
 /// a black hole.
 std::optional<Echo> try_packets(Conversation& conversation, const SendOptions& packets) {
@@ -62,17 +62,28 @@ bool kernel_accepts_batch(Link& link, size_t stride) {
 
 }  // namespace
 
+std::vector<WorkingPort> ports_that_pass(Conversation& conversation, std::vector<WorkingPort> ports, int dscp) {
+  for (WorkingPort& port : ports) port.dscp = dscp;
+  std::erase_if(ports, [&](const WorkingPort& port) {
+    // Among so many ports, heavy random loss would now and then fail one try.
+    const SendOptions marked{.port = port.index, .dscp = dscp};
+    const auto vanishes = [&] { return !try_packets(conversation, marked) && !try_packets(conversation, marked); };
+    return dscp != 0 && unless_path_fails(vanishes).value_or(false);
+  });
+  return ports;
+}
+
 std::optional<Mtu> measure_mtu(Conversation& conversation, const std::vector<WorkingPort>& ports) {
   Link& link = conversation.link();
   const auto route_mtu = [&] { return link.network().mtu_toward(link.peer()); };
-  const auto passes = [&](PortIndex port, Bytes size) {
-    return try_packets(conversation, {.port = port, .size = size}).has_value();
+  const auto passes = [&](const WorkingPort& port, Bytes size) {
+    return try_packets(conversation, {.port = port.index, .size = size, .dscp = port.dscp}).has_value();
   };
   return unless_path_fails([&] {
     Mtu mtu{.interface = route_mtu(), .reported = route_mtu()};
-    std::vector<PortIndex> narrow;
+    std::vector<WorkingPort> narrow;
     for (size_t next = 0; next < ports.size(); ++next) {
-      const PortIndex port = ports[next].index;
+      const WorkingPort& port = ports[next];
       if (passes(port, mtu.reported)) continue;
       if (route_mtu() < mtu.reported) {  // ICMP has named a smaller size, so the search starts again from there.
         mtu.reported = route_mtu();
@@ -84,7 +95,7 @@ std::optional<Mtu> measure_mtu(Conversation& conversation, const std::vector<Wor
     }
     mtu.narrow_ports = static_cast<int>(narrow.size());
     mtu.passes = mtu.reported;
-    for (const PortIndex port : narrow) {
+    for (const WorkingPort& port : narrow) {
       if (passes(port, mtu.passes)) continue;
       Bytes too_large = std::exchange(mtu.passes, kSmallestMtu);
       while (too_large - mtu.passes > Bytes(1)) {
@@ -101,7 +112,7 @@ std::optional<Batches> check_batches(Conversation& conversation, const std::vect
   Link& link = conversation.link();
   // Among so many ports, heavy random loss would now and then fail one try.
   const auto arrives = [&](const WorkingPort& port) {
-    const SendOptions batch{.port = port.index, .size = packet_size, .count = kBatchSize};
+    const SendOptions batch{.port = port.index, .size = packet_size, .count = kBatchSize, .dscp = port.dscp};
     return try_packets(conversation, batch) || try_packets(conversation, batch);
   };
   return unless_path_fails([&] {

@@ -12,7 +12,10 @@ using namespace std::chrono_literals;
 constexpr int kMaxRounds = 2048;
 constexpr int kMinRounds = 5;
 constexpr Duration kQuickTime = 500ms;
+constexpr int kQuickRoundTrips = 200;
 constexpr Duration kGentleTime = 2s;
+constexpr Duration kMaxTime = 5s;
+constexpr double kObviousLoss = 0.05;
 constexpr Duration kRoundInterval = 200us;
 constexpr Duration kAnswerTimeout = 2ms;
 constexpr Duration kLastAnswerTimeout = 200ms;
@@ -51,12 +54,27 @@ class Window {
   Duration fastest_ = Duration::max();
 };
 
-void sample(Conversation& conversation, const std::vector<WorkingPort>& ports, Bytes full_size, int dscp, Window window,
-            Duration length, Direction& direction) {
+struct Pace {
+  size_t max_rounds;  // On their way at once.
+  Duration interval;
+  Duration length;
+};
+
+void note_arrival(Marks& marks, int sent_as, int arrived_as) {
+  if (marks.arrives_as.value_or(sent_as) == sent_as) marks.arrives_as = arrived_as;
+}
+
+/// Returns the mean time between its rounds.
+Duration sample(Conversation& conversation, const std::vector<WorkingPort>& ports, Bytes full_size, int ack_dscp,
+                const Pace& pace, Direction& direction) {
+  const int dscp = ports.front().dscp;
+  Window window(pace.max_rounds);
   PacketKinds kinds;
-  Marks marks;
-  std::vector<std::pair<SendOptions, int*>> round{{{}, &kinds.plain_lost}, {{.size = full_size}, &kinds.full_lost}};
-  if (dscp != 0) round.push_back({{.dscp = dscp}, &kinds.marked_lost});
+  Marks marks, data_marks;
+  std::vector<std::pair<SendOptions, int*>> round{{{}, &kinds.plain_lost},
+                                                  {{.size = full_size, .dscp = dscp}, &kinds.full_lost}};
+  if (ack_dscp != 0) round.push_back({{.dscp = ack_dscp}, &kinds.marked_lost});
+  if (dscp != 0) round.push_back({{.dscp = dscp}, &kinds.data_lost});
 
   std::map<PacketNumber, Sent> unanswered;
   Duration slowest = direction.round_trip;  // On a slow link a full packet takes far longer than a small one.
@@ -64,8 +82,8 @@ void sample(Conversation& conversation, const std::vector<WorkingPort>& ports, B
     const auto* echo = std::get_if<Echo>(&incoming.message);
     const auto probe = unanswered.find(incoming.envelope.request);
     if (echo == nullptr || probe == unanswered.end()) return false;
-    if (probe->second.losses == &kinds.marked_lost && marks.arrives_as.value_or(dscp) == dscp)
-      marks.arrives_as = echo->dscp;
+    if (probe->second.losses == &kinds.marked_lost) note_arrival(marks, ack_dscp, echo->dscp);
+    if (probe->second.losses == &kinds.data_lost) note_arrival(data_marks, dscp, echo->dscp);
     const Duration round_trip = incoming.arrived - probe->second.time;
     if (probe->second.losses == &kinds.full_lost) window.on_full_answer(round_trip);
     slowest = std::clamp(round_trip, slowest, direction.round_trip + kMaxSlowness);
@@ -80,9 +98,9 @@ void sample(Conversation& conversation, const std::vector<WorkingPort>& ports, B
   };
 
   std::deque<Numbers> on_their_way;
-  const Time end = now() + length;
-  for (; kinds.sent < kMaxRounds && (kinds.sent < std::ssize(ports) || now() < end); ++kinds.sent) {
-    const Time next_round = now() + kRoundInterval;
+  const Time began = now();
+  for (; kinds.sent < kMaxRounds && (kinds.sent < std::ssize(ports) || now() < began + pace.length); ++kinds.sent) {
+    const Time next_round = now() + pace.interval;
     Numbers& numbers = on_their_way.emplace_back();
     for (auto [options, count] : round) {
       options.port = ports[kinds.sent % ports.size()].index;
@@ -96,24 +114,33 @@ void sample(Conversation& conversation, const std::vector<WorkingPort>& ports, B
     conversation.wait(next_round, record);
     std::rotate(round.begin(), round.begin() + 1, round.end());  // No kind is always the last into a short queue.
   }
+  const Duration interval = (now() - began) / kinds.sent;
   await_answers({0, std::numeric_limits<PacketNumber>::max()}, kLastAnswerTimeout);
   for (const auto& [number, sent] : unanswered) ++*sent.losses;
 
-  if (kinds.sent - kinds.plain_lost < kMinRounds) return;
+  if (kinds.sent - kinds.plain_lost < kMinRounds) return interval;
   direction.kinds = kinds;
-  if (dscp != 0) direction.marks = marks;
+  if (ack_dscp != 0) direction.marks = marks;
+  if (dscp != 0) direction.data_marks = data_marks;
+  return interval;
 }
 
 }  // namespace
 
-void compare_packet_kinds(Conversation& conversation, const std::vector<WorkingPort>& ports, Bytes full_size, int dscp,
-                          Direction& direction) {
+void compare_packet_kinds(Conversation& conversation, const std::vector<WorkingPort>& ports, Bytes full_size,
+                          int ack_dscp, Direction& direction) {
+  const auto take = [&](const Pace& pace) { return sample(conversation, ports, full_size, ack_dscp, pace, direction); };
+  const auto lost_part = [&kinds = direction.kinds] {
+    return kinds ? std::max({kinds->full_lost, kinds->marked_lost, kinds->data_lost}) / double(kinds->sent) : 0;
+  };
   const size_t most = std::max<size_t>(direction.round_trip / kRoundInterval, 1);
-  sample(conversation, ports, full_size, dscp, Window(most), kQuickTime, direction);
-  // A policer drops without a queue, so losses count only if they stay when one round is on its way at a time.
-  if (most > 1 && direction.kinds && direction.kinds->full_lost + direction.kinds->marked_lost > 0) {
-    sample(conversation, ports, full_size, dscp, Window(1), kGentleTime, direction);
-  }
+  const Duration interval =
+      take({most, kRoundInterval, std::clamp(kQuickRoundTrips * direction.round_trip, kQuickTime, kMaxTime)});
+  // A policer drops without a queue, so losses count only if they stay at a gentler pace. It takes many packets to
+  // confirm a light loss. A heavy one shows with one round on its way at a time.
+  if (most == 1) return;
+  if (lost_part() > 0 && lost_part() < kObviousLoss) take({most, 2 * interval, kMaxTime});
+  if (lost_part() >= kObviousLoss) take({1, kRoundInterval, kGentleTime});
 }
 
 }  // namespace taketurns::doctor

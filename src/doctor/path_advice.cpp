@@ -172,28 +172,55 @@ Finding judge_mtu(const End& from) {
           remedy};
 }
 
+/// If packets of that kind are lost more often than plain ones, returns how many, as in " (5 of 100)".
+std::optional<std::string> dropped_part(const Direction& direction, const Marks& marks, int PacketKinds::*lost) {
+  if (!direction.kinds) return marks.arrives_as ? std::nullopt : std::optional("");
+  PacketKinds kinds = *direction.kinds;
+  // A small sample's plain packets may all have passed by chance.
+  if (const int probes = direction.probes_sent(); probes > 0)
+    kinds.plain_lost = std::max(kinds.plain_lost, kinds.sent * direction.probes_lost() / probes);
+  if (marks.arrives_as && !kinds.is_excessive(kinds.*lost)) return std::nullopt;
+  return fmt::format(" ({} of {})", kinds.*lost, kinds.sent);
+}
+
+Finding judge_data_dscp(const End& from, size_t working_ports) {
+  const Direction& direction = from.outbound;
+  const int dscp = from.settings.dscp;
+  const std::string otherwise =
+      fmt::format("set {}{}.", setting("dscp", "0"), from.settings.own_class ? ", and own_class too" : "");
+  const auto dropped = [&](const std::string& part) -> Finding {
+    return {"data", Verdict::change,
+            fmt::format("Packets with DSCP {} are dropped{}, and all data carries it.", dscp, part),
+            "Let that class pass, or " + otherwise};
+  };
+  if (direction.ports_without_class > 0)
+    return dropped(fmt::format(" from {} of {} working ports", direction.ports_without_class, working_ports));
+  const std::optional<Marks>& marks = direction.data_marks;
+  if (!marks) return {"data", Verdict::unknown, "The path stopped answering during the check of the data's DSCP."};
+  if (const auto part = dropped_part(direction, *marks, &PacketKinds::data_lost)) return dropped(*part);
+  if (marks->arrives_as == dscp) return {"data", Verdict::ok, fmt::format("The data's DSCP {} arrives intact.", dscp)};
+  return {"data", Verdict::change,
+          fmt::format("The data's DSCP {} arrives as {}, so later switches cannot give it its class.", dscp,
+                      marks->arrives_as.value_or(0)),
+          fmt::format("Make the switches trust DSCP {}. If you cannot, {}", dscp, otherwise)};
+}
+
 Finding judge_dscp(const End& from) {
   const int dscp = from.settings.ack_dscp;
   const std::optional<Marks>& marks = from.outbound.marks;
   if (dscp == 0) return {"DSCP", Verdict::note, "Acks are not marked, so they wait behind data."};
   if (!marks) return {"DSCP", Verdict::unknown, "The path stopped answering during the check."};
-  std::optional<PacketKinds> kinds = from.outbound.kinds;
-  if (const int probes = from.outbound.probes_sent(); kinds && probes > 0) {
-    // A small sample's plain packets may all have passed by chance.
-    kinds->plain_lost = std::max(kinds->plain_lost, kinds->sent * from.outbound.probes_lost() / probes);
-  }
-  if (!marks->arrives_as || (kinds && kinds->is_excessive(kinds->marked_lost))) {
-    const std::string part = kinds ? fmt::format(" ({} of {})", kinds->marked_lost, kinds->sent) : "";
+  if (const auto part = dropped_part(from.outbound, *marks, &PacketKinds::marked_lost)) {
     return {"DSCP", Verdict::change,
-            fmt::format("Packets with DSCP {} are dropped{}, and all acks carry it.", dscp, part),
+            fmt::format("Packets with DSCP {} are dropped{}, and all acks carry it.", dscp, *part),
             fmt::format("Let that class pass, or set {}.", setting("ack_dscp", "0"))};
   }
   const std::string rule = fmt::format("Make the switches trust DSCP {}, and give it a higher class than 0.", dscp);
-  if (*marks->arrives_as != dscp) {
+  if (marks->arrives_as != dscp) {
     return {"DSCP", Verdict::change,
             fmt::format("The acks' DSCP {} arrives as {}, so switches cannot keep acks out of the queues that data "
                         "builds.",
-                        dscp, *marks->arrives_as),
+                        dscp, marks->arrives_as.value_or(0)),
             fmt::format("{} If you cannot, set {}.", rule, setting("ack_dscp", "0"))};
   }
   const std::string text = fmt::format("The acks' DSCP {} arrives intact.", dscp);
@@ -211,9 +238,11 @@ std::vector<Finding> judge_paths(const End& from) {
   const Direction& direction = from.outbound;
   const std::vector<Port> working = ports_where(direction, true);
   if (working.empty()) return {judge_ports(direction)};
-  return {judge_ports(direction), judge_multipath(direction, working),
-          judge_loss(direction),  judge_delay(from),
-          judge_mtu(from),        judge_dscp(from)};
+  std::vector findings{judge_ports(direction), judge_multipath(direction, working),
+                       judge_loss(direction),  judge_delay(from),
+                       judge_mtu(from),        judge_dscp(from)};
+  if (from.settings.dscp != 0) findings.push_back(judge_data_dscp(from, working.size()));
+  return findings;
 }
 
 }  // namespace taketurns::doctor

@@ -9,6 +9,7 @@ namespace taketurns::doctor {
 struct WorkingPort {
   PortIndex index = 0;
   Duration least_delay{};  ///< One way, with the offset between the two clocks.
+  int dscp = 0;            ///< What its packets are marked with, where they stand for data.
 };
 
 /// Probes from every source port, and fills in the ports, round trip and jitter of `direction`.

@@ -51,7 +51,7 @@ TcpSink::TcpSink(const Address& local, const Address& peer) : listener_(bound_so
   for (int i = 0; i < kConnections; ++i) threads_.emplace_back(drain);
 }
 
-TcpSource::TcpSource(const Address& local, const Address& peer) {
+TcpSource::TcpSource(const Address& local, const PortRange& ports, const Address& peer) {
   const auto flood = [this](const std::stop_token& stop, const Descriptor& socket) {
     const std::vector<std::byte> block(kBlockSize);
     for (ssize_t sent = 1; goes_on(sent) && await(socket, POLLOUT, stop);) {
@@ -59,10 +59,16 @@ TcpSource::TcpSource(const Address& local, const Address& peer) {
       if (sent > 0) is_sending_ = true;
     }
   };
-  const SocketAddress from(local.with_port(0));
-  const SocketAddress to(peer, from.family());
-  for (int i = 0; i < kConnections; ++i) {
-    Descriptor socket = bound_socket(from);
+  const int tries = ports.first == 0 ? kConnections : ports.last - ports.first + 1;
+  for (int i = 0; i < tries && std::ssize(threads_) < kConnections; ++i) {
+    const SocketAddress from(local.with_port(ports.first == 0 ? 0 : ports.last - i));
+    const SocketAddress to(peer, from.family());
+    Descriptor socket;
+    try {
+      socket = bound_socket(from);
+    } catch (const Error&) {
+      continue;  // Another program has that port.
+    }
     checked(setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size()),
             "TCP_CONGESTION");
     if (connect(socket.get(), to.get(), to.length) == 0 || errno == EINPROGRESS)

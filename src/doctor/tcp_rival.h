@@ -6,6 +6,7 @@
 
 #include "os/descriptor.h"
 #include "taketurns/address.h"
+#include "taketurns/settings.h"
 
 namespace taketurns::doctor {
 
@@ -23,7 +24,8 @@ class TcpSink {
 /// Sends to a TcpSink as fast as Reno may, until it is destroyed.
 class TcpSource {
  public:
-  TcpSource(const Address& local, const Address& peer);
+  /// Its ports lie in the range, if there is one, since a firewall may pass no others.
+  TcpSource(const Address& local, const PortRange& ports, const Address& peer);
 
   /// Whether any connection has been made.
   bool is_sending() const { return is_sending_; }

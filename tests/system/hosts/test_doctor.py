@@ -158,6 +158,34 @@ def test_dscp_that_is_bleached_or_dropped_one_way(world, rule, arrives_as):
     assert (report.verdict("DSCP"), report.verdict("DSCP", BACK)) == ("ok", "change")
 
 
+@pytest.mark.parametrize(
+    ("rule", "topic", "text"),
+    [
+        ("ip dscp 34 drop", "data", "from 32 of 32"),
+        ("ip dscp 34 udp sport & 1 == 1 drop", "data", "dropped from"),
+        ("ip dscp 34 numgen inc mod 7 == 0 drop", "data", "are dropped ("),
+        ("ip dscp 34 ip dscp set 10", "data", "arrives as 10"),
+        ("ip dscp 34 meta length > 1000 drop", "MTU", "1000 bytes"),
+    ],
+)
+def test_the_datas_own_class_is_probed(world, rule, topic, text):
+    router, a, b = world.routed(2)
+    router.filter("forward", [f"iifname port1 {rule}"])
+    report = examine(a, b, "--dscp", "34", "--ports", "9000-9199")
+    assert (report.verdict(topic), report.verdict(topic, BACK)) == ("change", "ok")
+    assert text in report.finding(topic)["text"]
+
+
+def test_tcp_beside_the_class_keeps_to_the_range_of_ports(world):
+    router, a, b = world.routed(2)
+    for port in "port1", "port2":
+        shape(router, port, "40mbit", "150k")
+    router.filter("forward", ["tcp sport != 9000-9199 drop"])
+    report = examine(a, b, "--dscp", "34", "--own-class", "--ports", "9000-9199", load=True)
+    assert report.forward["beside_tcp"]["connected"]
+    assert report.back["beside_tcp"]["connected"]
+
+
 def test_buffers_without_privilege_are_what_the_sysctl_allows(world):
     _, a, b = world.routed(2)
     limit = min(int(Path("/proc/sys/net/core/rmem_max").read_text()), 32 << 20)
