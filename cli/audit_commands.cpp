@@ -34,7 +34,7 @@ std::optional<Figures> fair_figures(const Run& run, const std::vector<std::files
   return compute_figures(fair);
 }
 
-enum ExitCode { kAllKept = 0, kDeliveryBroken = 1, kTimingBroken = 2, kCannotAudit = 3 };
+enum ExitCode { kAllKept = 0, kDeliveryBroken = 1, kTimingBroken = 2, kCannotAudit = 3, kUnjudgedMiss = 4 };
 
 ExitCode run_audit(const AuditOptions& options) try {
   const Run run = load_whole_run(options.folders);
@@ -47,7 +47,8 @@ ExitCode run_audit(const AuditOptions& options) try {
   warn(describe_altered_record(options.folders.front(), run));
   warn(describe_coarse_scale(run.scenario));
   if (!verdicts.delivery_kept()) return kDeliveryBroken;
-  return verdicts.all_kept() ? kAllKept : kTimingBroken;
+  if (!verdicts.all_kept()) return kTimingBroken;
+  return verdicts.has_unjudged_miss() ? kUnjudgedMiss : kAllKept;
 } catch (const std::exception& error) {
   print_diagnostic("taketurns: {}\n", error.what());
   return kCannotAudit;
@@ -58,7 +59,9 @@ ExitCode run_audit(const AuditOptions& options) try {
 void add_audit_commands(CLI::App& program) {
   const auto options = std::make_shared<AuditOptions>();
   CLI::App* command = program.add_subcommand("audit", "Check a run's logs against each promise");
-  command->footer("Exit codes: 0 no promise broken, 1 delivery broken, 2 only timing broken, 3 unreadable run.");
+  command->footer(
+      "Exit codes: 0 no miss, 1 delivery broken, 2 only timing broken, 3 unreadable run, "
+      "4 a miss that need not be the transport's fault.");
   command->add_option("DIR", options->folders, "The run's folder, or one from each of its hosts")->required();
   command->add_option("--against", options->against, "A run of the same scenario with --policy fair")->type_name("DIR");
   command->add_flag("--json", options->json, "Print the figures, as in figures.json, in place of the summary");

@@ -141,6 +141,7 @@ void run_compare(const CompareOptions& options) {
   }
   const Scenario everybody = options.load();
   sim::check_playable(everybody);
+  central::check_playable(everybody);
   const auto fixed = static_cast<size_t>(std::ranges::count_if(everybody.jobs, &Job::has_own_policy));
   if (fixed == everybody.jobs.size()) {
     throw Error(ErrorCode::invalid_argument,

@@ -42,6 +42,7 @@ std::string describe(const std::optional<SteadyState>& steady_state) {
 
 /// Takes back a verdict whose evidence is in doubt. What would have been its breaches become notes.
 void withhold(Verdict& verdict, const std::string& reason) {
+  verdict.has_unjudged_miss |= is_broken(verdict);
   verdict.outcome = Verdict::Outcome::untested;
   verdict.why_untested = reason;
   for (std::string& breach : std::exchange(verdict.breaches, {})) list(verdict.notes, std::move(breach));
@@ -79,6 +80,11 @@ void add_doubt(Verdict& verdict, std::string reason, std::string note) {
   add_note(verdict, std::move(note));
 }
 
+void add_unjudged_miss(Verdict& verdict, std::string reason, std::string note) {
+  verdict.has_unjudged_miss = true;
+  add_doubt(verdict, std::move(reason), std::move(note));
+}
+
 std::string_view to_string(Verdict::Outcome outcome) {
   constexpr std::array<std::string_view, 3> kNames = {"kept", "BROKEN", "untested"};
   return kNames.at(static_cast<size_t>(outcome));
@@ -86,6 +92,7 @@ std::string_view to_string(Verdict::Outcome outcome) {
 
 bool Audit::delivery_kept() const { return !is_broken(promises[0]) && !is_broken(promises[1]); }
 bool Audit::all_kept() const { return std::none_of(promises.begin(), promises.end(), is_broken); }
+bool Audit::has_unjudged_miss() const { return std::ranges::any_of(promises, &Verdict::has_unjudged_miss); }
 
 Audit audit(const Run& run, const Figures& figures, const Figures* fair) {
   Audit verdicts{{check_exactly_once(run), check_never_silent(run), check_share_bound(run, figures),

@@ -20,6 +20,7 @@ struct Verdict {
   std::vector<std::string> breaches;  ///< The first few.
   std::vector<std::string> notes;     ///< What breaks no promise but should be known, such as a lost history.
   std::string why_untested;
+  bool has_unjudged_miss = false;  ///< Something fell short of the promise, but need not be the transport's fault.
 
   /// The evidence, after the reason if it is untested.
   std::string explanation() const;
@@ -33,9 +34,10 @@ struct Audit {
   /// Says so if a timing promise is broken under a policy that does not make it. Else empty.
   std::string baseline_remark;
 
-  /// Neither of the first two is broken.
+  /// Neither of the first two is broken, or none at all.
   bool delivery_kept() const;
   bool all_kept() const;
+  bool has_unjudged_miss() const;
 };
 
 /// The fourth promise is untested without `fair`: the figures of the same scenario under the fair policy.

@@ -16,5 +16,7 @@ void add_note(Verdict& verdict, std::string note);
 void leave_untested(Verdict& verdict, std::string reason);
 /// A note on something that cannot be judged, after which the promise no longer counts as kept.
 void add_doubt(Verdict& verdict, std::string reason, std::string note);
+/// The same, for something that did fall short of the promise.
+void add_unjudged_miss(Verdict& verdict, std::string reason, std::string note);
 
 }  // namespace taketurns

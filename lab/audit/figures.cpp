@@ -12,6 +12,7 @@ namespace taketurns {
 namespace {
 
 constexpr size_t kFaultsListed = 10;
+constexpr Duration kReopeningTime = std::chrono::milliseconds(500);
 
 /// A hand-over after this was held back, and the delay counts against the burst. All workers share one draw of the
 /// jitter, so the first hand-over shows when the compute was over.
@@ -22,6 +23,28 @@ Duration due_time(const Scenario& scenario, const Burst& burst, Duration first_s
   return std::min(burst.compute_start + compute + drift, first_start + 2 * drift) + 6 * job.skew + 2 * scenario.buffer;
 }
 
+/// Whether the job's previous iteration saw a worker start while the job was cut off. The lab's barrier must then
+/// still reopen its streams after the repair, which the data need not wait for.
+bool follows_a_start_in_a_cut(const Evidence& evidence, size_t row) {
+  const Burst& burst = evidence.record[row];
+  if (row == 0 || evidence.record[row - 1].job != burst.job) return false;
+  const std::vector<Outage>& outages = evidence.outages[burst.job];
+  return std::ranges::any_of(outages, [&](const Outage& kill) {
+    const auto holds_the_start = [&](const Outage& cut) {
+      return cut.cuts_off && cut.event->at <= kill.until && kill.until < cut.until &&
+             cut.overlaps(evidence.record[row - 1]);
+    };
+    return !kill.event->workers.empty() && kill.event->action != Action::pause &&
+           std::ranges::any_of(outages, holds_the_start);
+  });
+}
+
+bool is_excused_only_by_loss(const Evidence& evidence, const Burst& burst) {
+  return evidence.of(burst).is_excused && std::ranges::none_of(evidence.outages[burst.job], [&](const Outage& outage) {
+           return outage.overlaps(burst) && stops_every_packet(*outage.event);
+         });
+}
+
 std::vector<BurstFigures> measure_bursts(const Evidence& evidence, std::span<const Duration> equal_share) {
   const Scenario& scenario = evidence.scenario;
   const std::vector<Duration> fair_ends = fair_share_ends(evidence, equal_share);
@@ -29,7 +52,8 @@ std::vector<BurstFigures> measure_bursts(const Evidence& evidence, std::span<con
   for (size_t row = 0; row < evidence.record.size(); ++row) {
     const Burst& burst = evidence.record[row];
     const Duration first_start = evidence.bursts[row].first_start;
-    const Duration start = std::min(burst.start, due_time(scenario, burst, first_start));
+    const Duration grace = follows_a_start_in_a_cut(evidence, row) ? kReopeningTime : Duration();
+    const Duration start = std::min(burst.start, due_time(scenario, burst, first_start) + grace);
     const Duration head_start = std::max(start - first_start, Duration());
     BurstFigures& measured =
         figures.emplace_back(BurstFigures{.excused = evidence.bursts[row].is_excused,
@@ -38,6 +62,7 @@ std::vector<BurstFigures> measure_bursts(const Evidence& evidence, std::span<con
                                           .head_start = head_start,
                                           .equal_share = equal_share[row],
                                           .replay = head_start + fair_ends[row] - burst.start});
+    measured.is_excused_by_loss = is_excused_only_by_loss(evidence, burst);
     measured.has_unreachable_bound = measured.breaks_bound() && is_out_of_reach(evidence, burst, equal_share[row]);
   }
   return figures;

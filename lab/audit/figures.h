@@ -24,7 +24,8 @@ struct BurstFigures {
   Duration replay{};
   /// It is over the bound, as even a burst at its equal share would be after delay, duplicates and noise.
   bool has_unreachable_bound = false;
-  Absence absence;  ///< During the burst, or during its whole iteration if it was held back.
+  bool is_excused_by_loss = false;  ///< No outage but a very lossy link excuses it.
+  Absence absence;                  ///< During the burst, or during its whole iteration if it was held back.
 
   double over_equal_share() const { return to_seconds(took) / to_seconds(std::max(equal_share, Duration(1))); }
   double over_replay() const { return to_seconds(head_start + took) / to_seconds(std::max(replay, Duration(1))); }

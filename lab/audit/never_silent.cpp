@@ -57,12 +57,13 @@ class SilenceCheck {
   Verdict run() {
     for (const Job& job : run_.scenario.jobs) {
       for (const FlowHistory& history : flow_histories(run_, job)) {
-        check_stalls(history);
+        if (!is_tcp(job.policy)) check_stalls(history);  // TCP never shows a stall, nor promises to.
         check_last_burst(history);
       }
     }
     verdict_.evidence = fmt::format("{} stalls were due, and {} flows followed to their end", stalls_due_, flows_);
     if (flows_ == 0) leave_untested(verdict_, "no flow had a burst that could be followed to its end");
+    if (stalls_due_ == 0) leave_untested(verdict_, "no outage was long enough that it had to show");
     return verdict_;
   }
 
@@ -152,9 +153,9 @@ class SilenceCheck {
     const std::vector<Stretch> excused = excuses(history, worker);
     const std::vector<Stretch> flowing = flowing_stretches(worker, end);
     const Duration watched = watched_until(worker);
-    // What is on its way still arrives, and an end may learn of the outage only from the other.
-    const Duration deadline = kStallDeadline + 2 * run_.scenario.delay_along(history.flow->route);
     for (const Blackout& blackout : blackouts) {
+      // What is on its way still arrives, and an end may learn of the outage only from the other.
+      const Duration deadline = kStallDeadline + 2 * delay_of(*history.flow, blackout.from);
       const Stretch due{blackout.from + deadline, std::min(blackout.until - early_repair(), watched)};
       if (!first_outside(due, excused)) continue;
       ++stalls_due_;
@@ -171,13 +172,24 @@ class SilenceCheck {
     }
   }
 
+  /// The flow's one-way delay, with what events have added for the packets that are on their way at this time.
+  Duration delay_of(const Flow& flow, Duration time) const {
+    Duration delay = run_.scenario.delay_along(flow.route);
+    for (const Event& event : run_.scenario.events) {
+      const auto is_hit = [&](LinkId link) { return hits_link(run_.scenario, event, link); };
+      const bool is_felt = event.at <= time && time - event.impairment.delay < end_of(event);
+      if (is_felt && std::ranges::any_of(flow.route, is_hit)) delay += event.impairment.delay;
+    }
+    return delay;
+  }
+
   /// A worker that is not running can show nothing, and the logs do not say when noise held it up.
   void add_late_stall(const std::string& what) {
     const std::string noise = heavy_noise(run_);
     if (noise.empty()) {
       add_breach(verdict_, what);
     } else {
-      add_doubt(verdict_, noise, fmt::format("{}, but {}", what, noise));
+      add_unjudged_miss(verdict_, noise, fmt::format("{}, but {}", what, noise));
     }
   }
 

@@ -78,16 +78,21 @@ Verdict check_share_bound(const Run& run, const Figures& figures) {
       return fmt::format("{} at {:.3f} s: burst {} {}{}", job.name, to_seconds(burst.start), burst.iteration, what,
                          describe_absence(run.scenario, judged.absence));
     };
+    if (judged.is_excused_by_loss && !job.is_guest() && judged.breaks_bound()) {
+      add_unjudged_miss(verdict, "bursts were over their bounds on a link that spoiled 5% of its packets or more",
+                        describe(fmt::format("took {:.2f}x its equal-share time", judged.over_equal_share())));
+    }
     if (judged.excused) continue;
     const bool outlasts_run = !burst.ok && burst.end >= run.scenario.duration + kGracePeriod;
     if (outlasts_run && (!judged.breaks_bound() || judged.has_unreachable_bound)) {
+      verdict.has_unjudged_miss |= judged.breaks_bound();
       add_doubt(verdict, "the run ended before a burst or its bound did",
                 describe("was still under way when the run ended"));
     } else if (!burst.ok) {
       add_breach(verdict, describe("failed without cause"));
     } else if (!job.is_guest() && judged.has_unreachable_bound) {
-      add_doubt(verdict, "no transport could be sure to keep some bursts' bounds",
-                describe("had a bound that delay, duplicates or noise put out of reach"));
+      add_unjudged_miss(verdict, "no transport could be sure to keep some bursts' bounds",
+                        describe("had a bound that delay, duplicates or noise put out of reach"));
     } else if (!job.is_guest() && judged.breaks_bound()) {
       add_breach(verdict, describe(fmt::format("took {:.2f}x its equal-share time", judged.over_equal_share())));
     } else if (!job.is_guest() && judged.is_late()) {

@@ -1,10 +1,13 @@
 #include "central/central_order.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <deque>
 #include <list>
 
 #include "central/fluid_links.h"
+#include "taketurns/error.h"
 
 namespace taketurns::central {
 namespace {
@@ -16,15 +19,27 @@ constexpr double kPatience = 1.3;
 /// Bursts with less time left than this count as alike.
 constexpr Duration kNegligibleTime = 100us;
 
-/// A burst keeps its links to the end of a step, so steps must be short beside most bursts.
+/// A burst keeps its links to the end of a step, so steps should be short beside most bursts. A long scenario gets
+/// longer ones, but they must stay short beside every job's iterations.
 Duration step_length(const Scenario& scenario) {
   constexpr int kStepsPerBurst = 200;
-  constexpr int kMaxSteps = 200'000;
+  constexpr int kUsualSteps = 200'000;
+  constexpr int kMaxSteps = 4'000'000;
+  constexpr int kStepsPerIteration = 100;
   Duration length = 500us;
+  Duration shortest_iteration = kForever;
   for (const Job& job : scenario.jobs) {
     for (const Step& step : job.steps) length = std::min(length, step.solo / kStepsPerBurst);
+    shortest_iteration = std::min(shortest_iteration, job.solo_iteration());
   }
-  return std::max<Duration>({length, scenario.duration / kMaxSteps, 1us});
+  const Duration coarsest = std::max<Duration>(shortest_iteration / kStepsPerIteration, 1us);
+  if (scenario.duration / kMaxSteps > coarsest) {
+    throw Error(
+        ErrorCode::invalid_argument,
+        fmt::format("with iterations of {}, the central order can be played for at most {}. Shorten the duration",
+                    to_string(shortest_iteration), to_string(coarsest * kMaxSteps)));
+  }
+  return std::clamp<Duration>(std::max(length, scenario.duration / kUsualSteps), 1us, coarsest);
 }
 
 /// Plays a copy of each burst under fair sharing as the run goes, so that the scheduler starves none.
@@ -153,6 +168,8 @@ class Scheduler {
 };
 
 }  // namespace
+
+void check_playable(const Scenario& scenario) { step_length(scenario); }
 
 Record play(const Scenario& scenario, Order order) { return Scheduler(scenario, order).play(); }
 

@@ -34,14 +34,23 @@ Result play(const DemoLink& link, const Scenario& scenario, const std::filesyste
     fmt::print("  An iteration takes {} in the end: a slowdown of {:.2f}.\n",
                to_string(from_seconds(rhythm->slowdown * to_seconds(solo))), rhythm->slowdown);
   }
-  if (!kept_time)
-    fmt::print("  The machine ran processes late, so these figures are worse than the transport's own.\n");
+  if (!kept_time) fmt::print("  The machine ran processes late, so these figures are not the transport's own.\n");
   const Audit verdicts = audit(run, figures);
   if (!verdicts.delivery_kept()) fmt::print("{}", summarize(run, figures, verdicts));
   return {figures.rhythm, verdicts.delivery_kept(), kept_time};
 }
 
 }  // namespace
+
+std::string demo_conclusion(double fair_slowdown, double slowdown, bool are_trusted) {
+  if (!are_trusted) {
+    return "The machine ran processes late, so these runs do not measure the gain. Try again when it is idle, or see\n"
+           "the gain in a simulation: taketurns compare scenarios/four-jobs.toml --out out/compare";
+  }
+  const double saved = 1 - slowdown / fair_slowdown;
+  return fmt::format("Taking turns made an iteration {:.0f}% {}, with no scheduler and no message between jobs.",
+                     100 * std::abs(saved), saved >= 0 ? "shorter" : "longer");
+}
 
 int play_demo(const DemoOptions& options) {
   const TimelineStyle style = TimelineStyle::of_terminal();
@@ -61,10 +70,8 @@ int play_demo(const DemoOptions& options) {
       play(link, link.scenario(LabPolicy::taketurns, options.duration), options.out / "taketurns", style);
 
   if (fair.rhythm && turns.rhythm) {
-    const double saved = 1 - turns.rhythm->slowdown / fair.rhythm->slowdown;
-    fmt::print("\nTaking turns made an iteration {:.0f}% {}, with no scheduler and no message between jobs.\n",
-               100 * std::abs(saved), saved >= 0 ? "shorter" : "longer");
-    if (saved < 0 && !turns.kept_time) fmt::print("The machine may be too busy. Try again when it is idle.\n");
+    fmt::print("\n{}\n",
+               demo_conclusion(fair.rhythm->slowdown, turns.rhythm->slowdown, fair.kept_time && turns.kept_time));
   }
   fmt::print("For the whole story: {} report {} {}\n", options.program, (options.out / "taketurns").string(),
              (options.out / "fair").string());

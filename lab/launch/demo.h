@@ -14,6 +14,9 @@ struct DemoOptions {
   Duration duration = std::chrono::seconds(20);  ///< Of each of the two runs.
 };
 
+/// It states a gain only if the lab trusts the times of both runs.
+std::string demo_conclusion(double fair_slowdown, double slowdown, bool are_trusted);
+
 /// Returns the exit code.
 int play_demo(const DemoOptions& options);
 

@@ -38,8 +38,7 @@ struct Case {
   size_t play(const Overrides& overrides, size_t threads) const {
     const JudgedRun played(scenario(overrides), {.threads = threads});
     SCOPED_TRACE(played.summary());
-    for (const size_t promise : {0, 1, 2})
-      EXPECT_EQ(played.verdicts.promises.at(promise).outcome, Verdict::Outcome::kept);
+    EXPECT_TRUE(played.keeps_three_promises());
     EXPECT_LE(played.slowdown(), most_slowdown);
     return played.figures.bounds.over_replay_bound;
   }
@@ -79,8 +78,7 @@ TEST(EcmpMesh, TakesTurnsWithinTheBound) {
 TEST(SpineFailures, JobsKeepTakingTurnsThroughEachOutage) {
   const JudgedRun played(shipped_scenario("spine-failures"), {.threads = kThreads});
   SCOPED_TRACE(played.summary());
-  for (const size_t promise : {0, 1, 2})
-    EXPECT_EQ(played.verdicts.promises.at(promise).outcome, Verdict::Outcome::kept);
+  EXPECT_TRUE(played.keeps_three_promises());
   for (const Burst& burst : played.run.bursts) {
     if (burst.iteration >= kWarmUpIterations) {
       EXPECT_LE(to_seconds(burst.end - burst.compute_start), 0.4) << "at " << to_seconds(burst.start);

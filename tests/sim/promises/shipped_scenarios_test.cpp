@@ -28,7 +28,7 @@ TEST_P(ShippedScenario, KeepsAllFourPromises) {
 
   const JudgedRun ours(shipped_scenario(GetParam().name), {}, &fair.figures);
   SCOPED_TRACE(ours.summary());
-  for (const size_t promise : {0, 1, 2}) EXPECT_EQ(ours.verdicts.promises.at(promise).outcome, Verdict::Outcome::kept);
+  EXPECT_TRUE(ours.keeps_three_promises());
   EXPECT_EQ(ours.figures.bounds.over_replay_bound, 0U);
   // It goes untested only where fair sharing has fallen into turns by chance.
   EXPECT_NE(ours.verdicts.promises[3].outcome, Verdict::Outcome::broken);
@@ -46,8 +46,7 @@ INSTANTIATE_TEST_SUITE_P(, ShippedScenario,
 TEST(NicFailures, StallNoJobAndBreakNoPromise) {
   const JudgedRun played(shipped_scenario("nic-failures", {.scale = 4000}));
   SCOPED_TRACE(played.summary());
-  for (const size_t promise : {0, 1, 2})
-    EXPECT_EQ(played.verdicts.promises.at(promise).outcome, Verdict::Outcome::kept);
+  EXPECT_TRUE(played.keeps_three_promises());
   for (const BurstFigures& burst : played.figures.bursts) EXPECT_LT(burst.took, std::chrono::milliseconds(500));
 }
 

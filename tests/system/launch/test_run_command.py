@@ -234,7 +234,8 @@ def test_hosts_share_a_run_and_one_that_crashes_rejoins_it(tmp_path, start, rest
     assert [part["unix_start"] for part in parts] == pytest.approx([parts[0]["unix_start"]] * 3, abs=0.5)
     assert 6 < time.time() - parts[0]["unix_start"] < 3 * PATIENCE
     audit = run("audit", *hosts.folders).stdout.splitlines()
-    assert [" kept " in line for line in audit if line.startswith(("1.", "2."))] == [True, True], audit
+    first, second = (line for line in audit if line.startswith(("1.", "2.")))
+    assert " kept " in first and "untested  no outage was long enough" in second, audit
     assert "3 hosts" in run("report", *hosts.folders).stdout
 
 

@@ -42,6 +42,34 @@ std::string both_spines() {
          event("cut", R"(link = ["spine1", "rack1"])", "1s", "3s");
 }
 
+TEST(Outages, ARunWithoutOneDoesNotTestThatTheyShow) {
+  const Audit verdicts = audit_of(sim::play(two_switches("2s", pair_jobs(1))).run);
+  EXPECT_EQ(verdicts.promises[1].outcome, Outcome::untested);
+  EXPECT_FALSE(verdicts.has_unjudged_miss());
+}
+
+TEST(Outages, ShowLaterByTheDelayThatAnEventAdds) {
+  const std::string events = event("degrade", "link = [\"a\", \"b\"]\ndelay = \"800ms\"", "0s", "1h") +
+                             event("kill", R"(workers = ["job0/0"])", "8s", "4s");
+  EXPECT_EQ(audit_of(sim::play(two_switches("14s", pair_jobs(1) + events)).run).promises[1].outcome, Outcome::kept);
+}
+
+TEST(Outages, NeedNotShowInAJobOnTcp) {
+  taketurns::Run run =
+      sim::play(two_switches("5s", pair_jobs(2) + event("cut", R"(link = ["a", "b"])", "1s", "3s"))).run;
+  for (const WorkerId worker : {2, 3}) std::erase_if(run.logs[worker], is_stall);
+  EXPECT_EQ(audit_of(run).promises[1].outcome, Outcome::broken);
+  run.scenario.jobs[1].policy = LabPolicy::tcp_cubic;
+  EXPECT_EQ(audit_of(run).promises[1].outcome, Outcome::kept);
+}
+
+TEST(Outages, ALateBurstOnAVeryLossyLinkIsNeitherKeptNorBroken) {
+  const std::string loss = event("degrade", "link = [\"a\", \"b\"]\nloss = 0.5", "1s", "1h");
+  const Audit verdicts = audit_of(sim::play(two_switches("5s", pair_jobs(1) + loss)).run);
+  EXPECT_EQ(verdicts.promises[2].outcome, Outcome::untested);
+  EXPECT_TRUE(verdicts.has_unjudged_miss());
+}
+
 TEST(HiddenOutage, IsFoundAtEitherEndWhateverTookThePaths) {
   const auto on_link = [](const char* action, const std::string& keys, const char* length = "3s") {
     return two_switches("5s", pair_jobs(1) + event(action, keys, "1s", length));
@@ -285,6 +313,7 @@ TEST_F(TwoHosts, AKilledRunsLateBurstsAreInDoubt) {
   EXPECT_EQ(outcome(3), Outcome::untested);
   run_.parts = {{.has_rejoined = true}};
   EXPECT_EQ(outcome(3), Outcome::untested);
+  EXPECT_TRUE(audit_of(run_).has_unjudged_miss());
 }
 
 TEST_F(TwoHosts, ALapseExcusesALateStallOnlyUntilItIsDueAgain) {

@@ -25,6 +25,10 @@ TEST(CentralOrder, EqualJobsThatFitLoseOnlyTheirHeaders) {
   EXPECT_NEAR(reference.whole_run.all.slowdown().value_or(0), (0.09 + kMegabyte) / 0.1, 0.005);
 }
 
+TEST(CentralOrder, RefusesAScenarioThatItCouldOnlyPlayInStepsAsLongAsItsIterations) {
+  EXPECT_THROW(best_order(two_switches("24h", pair_jobs(4))), Error);
+}
+
 TEST(CentralOrder, TheShorterBurstGoesFirstAndTheLinkNeverIdles) {
   const Scenario scenario = two_switches("100ms", job("long", "90ms", "3MB") + job("short", "90ms", "2MB"));
   const Record record = play(scenario, Order::least_time_left);
