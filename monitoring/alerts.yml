@@ -10,10 +10,18 @@ groups:
       - alert: TaketurnsRankHung
         expr: >-
           taketurns_rank_current_wait_seconds == 0 and taketurns_rank_inactive_seconds > 15 and taketurns:live
-          and on (training_job) (taketurns_rank_current_wait_seconds > 15 and taketurns:live)
+          and on (training_job, run) (taketurns_rank_current_wait_seconds > 15 and taketurns:live)
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.training_job }} waits for rank {{ $labels.rank }} on {{ $labels.host }}, which has not made its call."
+      - alert: TaketurnsAllRanksWait
+        expr: >-
+          taketurns_rank_current_wait_seconds and taketurns:live
+          and on (training_job, run) min by (training_job, run) (taketurns_rank_current_wait_seconds and taketurns:live) > 15
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "Every rank of {{ $labels.training_job }} waits. It is in a deadlock, or has lost a rank."
       - alert: TaketurnsPeerSilent
         expr: taketurns_peer_silent == 1 and on (host, process) taketurns:live
         for: 10s
@@ -22,8 +30,8 @@ groups:
           summary: "In {{ $labels.training_job }}, rank {{ $labels.peer_rank }} at {{ $labels.peer }} is frozen, dead or cut off."
       - alert: TaketurnsStraggler
         expr: >-
-          (1 - taketurns:waiting:rate2m) - on (training_job) group_left
-          1.06 * quantile by (training_job) (0.25, 1 - taketurns:waiting:rate2m) > 0.005
+          (1 - taketurns:waiting:rate2m) - on (training_job, run) group_left
+          1.06 * quantile by (training_job, run) (0.25, 1 - taketurns:waiting:rate2m) > 0.005
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -28,8 +28,15 @@ Connection& Comm::connection() const {
   return *connection_;
 }
 
+bool Comm::is_established() {
+  const bool is_ready = connection().is_established();
+  if (is_ready) wait_.reset();
+  if (!is_ready && !wait_) wait_.emplace();
+  return is_ready;
+}
+
 std::unique_ptr<Comm> Comm::accept() {
-  return connection().is_established() ? std::make_unique<Comm>(engines_, std::move(connection_)) : nullptr;
+  return is_established() ? std::make_unique<Comm>(engines_, std::move(connection_)) : nullptr;
 }
 
 Plugin& Plugin::instance() {
@@ -178,7 +185,7 @@ std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* han
     const std::shared_ptr<Engines> engines = engines_for(device);
     comm = std::make_unique<Comm>(engines, Connection::connect(engines->next(true), peer, traffic_class));
   }
-  if (comm->connection().is_established()) return comm;
+  if (comm->is_established()) return comm;
   const std::lock_guard relock(mutex_);
   connecting_.emplace(name, std::move(comm));
   return nullptr;

@@ -6,6 +6,7 @@
 #include "nccl/connection.h"
 #include "nccl/engines.h"
 #include "os/home_process.h"
+#include "telemetry/outside_wait.h"
 
 namespace taketurns::nccl {
 
@@ -19,6 +20,8 @@ class Comm {
   ~Comm();
 
   Connection& connection() const;
+  /// Until it is, the status files show that this process waits.
+  bool is_established();
   /// For a listener: its receiver, or null if no sender has come yet.
   std::unique_ptr<Comm> accept();
   /// A forked child has none of the engine's threads, so it must neither use nor destroy its copy.
@@ -28,6 +31,7 @@ class Comm {
   HomeProcess home_;
   std::shared_ptr<Engines> engines_;
   std::shared_ptr<Connection> connection_;
+  std::optional<OutsideWait> wait_;
 };
 
 /// A process's devices and their engines. Any thread may call it.

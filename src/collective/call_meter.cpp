@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxDeaths = 8;
 constexpr size_t kMaxMessageWaits = 16;
+constexpr Duration kFailsAtOnce = std::chrono::milliseconds(1);
 
 // An address's zone differs between hosts, and so is left out.
 uint64_t id_of(const GroupOptions& options) {
@@ -84,10 +85,13 @@ Completion CallMeter::message(int peer, size_t size, Completion completion) {
   completion.finish = [this, entry, began = core_.now(), finish = std::move(completion.finish)](
                           const std::optional<Error>& error, int source) {
     const Duration waited = entry->attention().waited;
-    if (is_failure(error) && waited > Duration() && group_.failed_peer < 0) group_.failed_peer = entry->peer;
+    // A spare receive fails when its peer leaves at the job's end, and nobody need ask for its result.
+    const bool is_needed =
+        waited > Duration() || core_.now() - began < kFailsAtOnce || std::ranges::count(group_.dead, entry->peer) > 0;
+    if (is_failure(error) && is_needed && group_.failed_peer < 0) group_.failed_peer = entry->peer;
     messages_.erase(entry);
     meter_->waiting().add_past(core_.now(), waited);
-    if (waited > Duration() || !error) note(error, began);
+    if (is_needed || !error) note(error, began);
     finish(error, source);
   };
   return completion;
@@ -96,6 +100,13 @@ Completion CallMeter::message(int peer, size_t size, Completion completion) {
 void CallMeter::on_withdrawn(uint64_t id) {
   if (const auto found = std::ranges::find(messages_, id, &Message::id); found != messages_.end())
     messages_.erase(found);
+}
+
+void CallMeter::on_vanished(int rank, bool has_vanished) {
+  if (meter_ == nullptr) return;
+  if (has_vanished ? group_.first_gone >= 0 : group_.first_gone != job_rank(rank)) return;
+  group_.first_gone = has_vanished ? job_rank(rank) : -1;
+  meter_->on_death();
 }
 
 void CallMeter::on_death(int rank) {

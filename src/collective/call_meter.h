@@ -26,6 +26,8 @@ class CallMeter {
   void begin_call();
   void end_call();
   void on_death(int rank);
+  /// The rank has left, or its connection has closed. The second can prove to be a false alarm.
+  void on_vanished(int rank, bool has_vanished);
   void on_stopped() { group_.is_over = true; }
 
  private:

@@ -37,7 +37,8 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                        [this] {
                          point_to_point_.on_change_elsewhere();
                          scheduler_.resume();
-                       }}),
+                       },
+                   .on_vanished = std::bind_front(&CallMeter::on_vanished, &meter_)}),
       point_to_point_(membership_, options.timeout_after_death,
                       [this] {
                         continue_ending_calls();
@@ -105,6 +106,7 @@ void Communicator::fail_locally(const Error& error) {
 }
 
 void Communicator::on_departure(int rank, uint64_t collectives) {
+  meter_.on_vanished(rank, true);
   callbacks_.on_departure(rank);
   scheduler_.on_departure(rank, collectives);
   point_to_point_.on_departure(rank);

@@ -33,6 +33,8 @@ class Membership : public Attendance {
     /// These two report another rank's tell_awaited() and limit_calls().
     std::function<void(int rank)> on_awaited;
     std::function<void()> on_call_limit;
+    /// As that of Subscription.
+    std::function<void(int rank, bool has_vanished)> on_vanished = [](int, bool) {};
   };
 
   /// `charter` is null for a first generation.

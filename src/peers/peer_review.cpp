@@ -125,12 +125,16 @@ void PeerMonitor::update_probing(Peer& peer) {
 bool PeerMonitor::has_ended(Peer& peer) {
   const Time now = core_.awake();
   const Sight sight = sight_of(peer.card);
-  peer.witness_ended = sight >= Sight::closed ? std::min(peer.witness_ended, now) : kNever;
+  const auto set_ended = [&peer](Time time) {
+    if ((std::exchange(peer.witness_ended, time) == kNever) == (time == kNever)) return;
+    for (const Interest& each : peer.interests) each.owner->callbacks_.on_vanished(each.member, time != kNever);
+  };
+  set_ended(sight >= Sight::closed ? std::min(peer.witness_ended, now) : kNever);
   if (peer.witness_ended == kNever) return false;
   const std::optional<Witness::Target> target = target_of(peer);
   const Time last_sign = last_sign_of_life(peer);
   if (last_sign >= peer.witness_ended + kTimeToAcquit) {
-    peer.witness_ended = kNever;
+    set_ended(kNever);
     if (target) witness_->acquit(*target);
     return false;
   }

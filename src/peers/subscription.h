@@ -42,7 +42,8 @@ struct PeerLoss {
 /// A numbered set of peers whose fate somebody wants to know. It must not outlive its monitor.
 class Subscription {
  public:
-  /// The last two are called as the transport's callbacks are, and never from within a call of the subscriber's.
+  /// on_change and on_unreachable are called as the transport's callbacks are, and never from within a call of the
+  /// subscriber's.
   struct Callbacks {
     std::function<std::optional<PeerRoute>(int member)> route_to;
     std::function<std::string(int member)> describe;
@@ -50,6 +51,8 @@ class Subscription {
     /// A watched member has not been reached for the silence. Others may still hear it. If nothing shows that its
     /// process exists, it `may_have_ended`.
     std::function<void(int member, bool may_have_ended)> on_unreachable;
+    /// A member's witness has ended, which proves nothing yet, or it no longer has. This must change no subscription.
+    std::function<void(int member, bool has_vanished)> on_vanished = [](int, bool) {};
   };
 
   /// Unless it `trusts_closed_ports`, it uses no witness, and a member that has ended is lost after the silence.

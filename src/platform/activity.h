@@ -21,7 +21,7 @@ struct Segment {
 struct TrafficCounts {
   Bytes delivered;
   Bytes retransmitted;
-  Bytes lost_without_queue;  ///< The retransmissions that no full queue explains.
+  Bytes lost_without_queue;  ///< The losses that no full queue explains.
   Duration busy{};           ///< The time with data that the receiver had room for.
 
   TrafficCounts operator+(const TrafficCounts& other) const {
@@ -79,6 +79,7 @@ struct GroupActivity {
   uint64_t failed_collective = 0;  ///< The first to fail, counted as in `called`.
   int failed_peer = -1;            ///< That of the first send or receive to fail.
   std::vector<int> dead;           ///< The first few, in the order in which they were noticed.
+  int first_gone = -1;  ///< The first rank to leave, or whose connection closed. That shows sooner than a death.
 };
 
 struct EndpointActivity {

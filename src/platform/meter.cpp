@@ -77,15 +77,18 @@ std::vector<Segment> SegmentLog::recent(Time now) {
 
 void Meter::on_flow(Flow& flow, const FlowReading& reading) {
   const Time now = clock_.now();
-  if (reading.queue >= flow.high_queue || now - flow.high_queue_seen > kQueueMemory) {
-    flow.high_queue = reading.queue;
+  if (flow.busy_streams > 0) flow.without_ack += now - flow.updated;
+  const Duration queue = flow.without_ack > kMaxAckGap ? flow.without_ack : reading.queue;
+  if (queue >= flow.high_queue || now - flow.high_queue_seen > kQueueMemory) {
+    flow.high_queue = queue;
     flow.high_queue_seen = now;
   }
   const Bytes repeated = reading.retransmitted - std::exchange(flow.retransmitted, reading.retransmitted);
+  const Duration gap = reading.delivered > Bytes() ? std::exchange(flow.without_ack, {}) : Duration();
   const TrafficCounts counts{.delivered = reading.delivered,
                              .retransmitted = repeated,
                              .lost_without_queue = flow.high_queue < queue_budget_ / 2 ? repeated : Bytes(),
-                             .busy = flow.busy_streams > 0 ? std::min(now - flow.updated, kMaxAckGap) : Duration()};
+                             .busy = gap <= kMaxAckGap ? gap : Duration()};
   flow.unreported += counts;
   flow.updated = now;
   flow.busy_streams += reading.change;
@@ -123,7 +126,7 @@ Meter::Groups::iterator Meter::add_group(Group group) {
 
 // A closed group still tells which rank this was, and who had died.
 void Meter::remove_group(Groups::iterator group) noexcept {
-  despite_exceptions([&] { closed_groups_.emplace_back(group->describe()).is_over = true; });
+  despite_exceptions([&] { closed_groups_.emplace_back(group->describe(), clock_.now()).first.is_over = true; });
   if (closed_groups_.size() > kMaxClosedGroups) closed_groups_.erase(closed_groups_.begin());
   groups_.erase(group);
 }
@@ -132,7 +135,9 @@ std::vector<GroupActivity> Meter::current_groups() const {
   std::vector<GroupActivity> all;
   for (const Group& group : groups_) all.push_back(group.describe());
   for (auto closed = closed_groups_.rbegin(); closed != closed_groups_.rend(); ++closed) {
-    if (std::ranges::count(all, closed->id, &GroupActivity::id) == 0) all.push_back(*closed);
+    const auto& [group, time] = *closed;
+    if (std::ranges::count(all, group.id, &GroupActivity::id) == 0)
+      all.emplace_back(group).since_success += clock_.now() - time;
   }
   std::erase_if(all, [this](const GroupActivity& group) { return is_superseded(group); });
   return all;

@@ -45,6 +45,7 @@ class Meter {
     Bytes retransmitted;
     int busy_streams = 0;
     Time updated;
+    Duration without_ack{};  // Its busy time since the last delivery.
     bool has_paused = true;  // Since the last report.
     Duration high_queue{};   // The longest lately, which was seen at the following time.
     Time high_queue_seen;
@@ -112,8 +113,8 @@ class Meter {
   std::map<uint64_t, Peer> peers_;
   Time window_turned_;
   Groups groups_;
-  std::vector<GroupActivity> closed_groups_;
-  Time last_succession_;  // When a group last went on as its next generation.
+  std::vector<std::pair<GroupActivity, Time>> closed_groups_;  // Each as it was at that time.
+  Time last_succession_;                                       // When a group last went on as its next generation.
   Time last_recovery_;
   std::string failure_;
   Time failed_;

@@ -8,12 +8,22 @@ namespace taketurns {
 bool LocalInbound::transmit(size_t /*budget*/) {
   write_held_frames();
   if (reply_.due() <= context_.clock.now()) flush();
+  if (owes_reply_) transmit_reply({});
   return false;
 }
 
 void LocalInbound::on_frames(ByteSpan frames) {
   Decoder input(frames);
-  for (Frame frame; read_tlv(input, frame);) on_stream_frame(frame);
+  for (Frame frame; read_tlv(input, frame);) {
+    // A link has no acks, and a note may have no answer. The initiator would then take this end for silent.
+    owes_reply_ |= std::holds_alternative<Note>(frame);
+    on_stream_frame(frame);
+  }
+}
+
+void LocalInbound::transmit_reply(ByteSpan frames) {
+  owes_reply_ = false;
+  write_frames(frames);
 }
 
 bool LocalInbound::on_data(const LinkRecord& record) {

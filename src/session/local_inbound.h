@@ -17,7 +17,9 @@ class LocalInbound final : public LocalSession, private InboxTable {
   void on_frames(ByteSpan frames) override;
   bool on_data(const LinkRecord& record) override;
   void abort_streams(std::string_view cause) override;
-  void transmit_reply(ByteSpan frames) override { write_frames(frames); }
+  void transmit_reply(ByteSpan frames) override;
+
+  bool owes_reply_ = false;
 };
 
 }  // namespace taketurns

@@ -105,6 +105,7 @@ void append(std::vector<Span>& spans, const std::vector<Segment>& segments, doub
 void read_endpoints(Rank& rank, double correction, Duration now) {
   rank.written += correction;
   rank.sampled = rank.started += correction;
+  rank.expects_data = !rank.snapshot->outside_waits.empty();
   const GroupActivity* main = telemetry::main_group(*rank.snapshot);
   for (const EndpointActivity& endpoint : rank.snapshot->endpoints) {
     const double origin = origin_of(*rank.snapshot, endpoint, now) + correction;
@@ -233,13 +234,21 @@ std::vector<std::vector<Rank>> sort_into_jobs(std::vector<Rank> ranks) {
 
 void drop_earlier_runs(std::vector<Job>& jobs) {
   const auto started = [](const Job& job) { return std::ranges::min_element(job.ranks, {}, &Rank::started)->started; };
-  std::map<std::string, double> last_starts;
+  // A transfer inherits its job's name, but is no later run of it. Nor is a namesake of a program on other hosts.
+  const auto series = [](const Job& job) {
+    const Rank& first = job.ranks.front();
+    const bool has_ranks = !first.groups.empty() || (job.ranks.size() > 1 && job.ranks.back().number > 0);
+    const telemetry::ProcessIdentity& process = first.snapshot->process;
+    return std::tuple(job.name, has_ranks,
+                      process.is_job_named && !telemetry::has_local_name(process) ? "" : process.host);
+  };
+  std::map<std::tuple<std::string, bool, std::string>, double> last_starts;
   for (const Job& job : jobs) {
-    double& last = last_starts.try_emplace(job.name, started(job)).first->second;
+    double& last = last_starts.try_emplace(series(job), started(job)).first->second;
     last = std::max(last, started(job));
   }
   std::erase_if(jobs, [&](const Job& job) {
-    return !job.is_running() && last_starts[job.name] > std::max(job.written(), started(job));
+    return !job.is_running() && last_starts[series(job)] > std::max(job.written(), started(job));
   });
 }
 

@@ -10,15 +10,28 @@ namespace {
 
 using Kind = Finding::Kind;
 
+// A call that fails may still send, so only a success shows that a job with groups works.
 double last_work_of(const Job& job) {
   double last = -HUGE_VAL;
   for (const Rank& rank : job.ranks) {
-    for (const Span& span : rank.sending) {
-      if (span.bytes > 0) last = std::max(last, span.end);
+    for (const GroupActivity& group : rank.groups) {
+      if (group.successes > 0) last = std::max(last, rank.sampled - to_seconds(group.since_success));
     }
-    if (!rank.waiting.empty()) last = std::max(last, rank.waiting.back().start);
+    for (const Span& span : rank.sending) {
+      if (span.bytes > 0 && rank.groups.empty()) last = std::max(last, span.end);
+    }
   }
   return last;
+}
+
+/// Whether its files stop without a word of its exit, although it is a launcher's own process. Workers that a program
+/// has forked end so after a success too.
+bool was_stopped(const Rank& rank) {
+  const telemetry::ProcessIdentity& process = rank.snapshot->process;
+  const auto is_larger = [&](const GroupActivity& group) {
+    return !group.is_successor && group.size > process.launched;
+  };
+  return rank.is_stale() && process.is_supervised && std::ranges::none_of(rank.groups, is_larger);
 }
 
 /// The ranks whose numbers `pick` gives for the groups of the others. A negative number names nobody.
@@ -36,18 +49,39 @@ Ranks named_in_groups(const Job& job, const auto& pick) {
 
 int first_death(const GroupActivity& group) { return group.dead.empty() ? -1 : group.dead.front(); }
 
+int first_gone(const Rank& rank) {
+  const GroupActivity* main = telemetry::main_group(*rank.snapshot);
+  return main != nullptr ? main->first_gone : -1;
+}
+
+/// A launcher stops the other ranks sooner than they can confirm a death. So this takes the ranks that they saw go just
+/// before, and that had seen none go themselves.
+Ranks first_to_go(const Job& job) {
+  std::set<int> named;
+  for (const Rank& rank : job.ranks) {
+    if (was_stopped(rank)) named.insert(first_gone(rank));
+  }
+  return ranks_where(job, [&](const Rank& rank, size_t) {
+    return rank.number >= 0 && named.contains(rank.number) && first_gone(rank) < 0 &&
+           rank.written > job.written() - kStaleAfter;
+  });
+}
+
 /// A launcher may stop the other ranks before any call of theirs has failed.
 std::optional<Finding> find_death_before_a_stop(const Job& job) {
-  const Ranks dead = named_in_groups(job, [](const Rank& rank, const GroupActivity& group) {
+  if (job.is_running()) return std::nullopt;
+  Ranks dead = named_in_groups(job, [](const Rank& rank, const GroupActivity& group) {
     const bool has_gone_on = std::ranges::any_of(rank.groups, [&](const GroupActivity& other) {
       return other.opened > group.opened && other.dead.empty() &&
              to_seconds(group.since_success - other.since_success) > kMinWait;
     });
-    return rank.is_stale() && !has_gone_on ? first_death(group) : -1;
+    return was_stopped(rank) && !has_gone_on ? first_death(group) : -1;
   });
-  if (job.is_running() || dead.empty()) return std::nullopt;
+  if (dead.empty()) dead = first_to_go(job);
+  if (dead.empty()) return std::nullopt;
   return Finding{Kind::dead, dead,
-                 fmt::format("{} died, and the other ranks were then stopped.", capitalized(name_ranks(job, dead)))};
+                 fmt::format("{} {} first, and the other ranks were then stopped.", capitalized(name_ranks(job, dead)),
+                             job.ranks[dead.front()].is_stale() ? "died" : "exited")};
 }
 
 Ranks dead_before(const Job& job, double failed) {

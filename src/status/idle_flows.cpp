@@ -32,8 +32,9 @@ std::optional<Standstill> standstill_of_flows(const Job& job) {
   for (const size_t index : found.waiting)
     found.length = std::max(found.length, job.ranks[index].sampled - found.since);
   // A rank has missed the last burst if it sent in the one before, and so stopped when the others did.
-  found.awaited = ranks_where(job, [&](const Rank&, size_t index) {
-    return last_pause && std::abs(last_deliveries[index] - last_pause->start) < last_pause->length() / 2;
+  found.awaited = ranks_where(job, [&](const Rank& rank, size_t index) {
+    return last_pause && rank.snapshot->outside_waits.empty() &&
+           std::abs(last_deliveries[index] - last_pause->start) < last_pause->length() / 2;
   });
   if (!found.awaited.empty()) return found;
   found.missed = "has stopped sending and receiving";

@@ -19,6 +19,8 @@ constexpr double kMinLoss = 0.003;
 constexpr double kMinLostBytes = 30e3;
 // A slow flow has at most this part of the rate of the job's faster ones.
 constexpr double kMaxRatePart = 0.65;
+// In less time, in seconds, one hiccup of a host can make a path look slow.
+constexpr double kMinBusyOfSlow = 0.5;
 // More faulty hosts than this point to a link that they share.
 constexpr size_t kMaxFaultyHosts = 8;
 
@@ -129,8 +131,8 @@ std::vector<Finding> find_lossy(const Job& job, const Hosts& hosts, std::vector<
     const std::vector<size_t> ends = common_ends(lossy);
     const double own = loss(lossy.front());
     if (ends.size() > most_ends || own < std::max(kMinLoss, worst / 2)) continue;
-    findings.push_back(
-        blame(job, hosts, Kind::lossy_nic, ends, fmt::format("loses {:.1f}% of its packets", 100 * own / (1 + own))));
+    findings.push_back(blame(job, hosts, Kind::lossy_nic, ends,
+                             fmt::format("loses at least {:.1f}% of its packets", 100 * own / (1 + own))));
     std::erase_if(paths, [&](const Path& path) {
       return std::ranges::all_of(ends, [&](size_t end) { return end == path.from || end == path.to; });
     });
@@ -174,7 +176,8 @@ std::vector<Finding> find_slow(const Job& job, const Hosts& hosts, const std::ve
     std::vector<double> own(slow.size());
     std::ranges::transform(slow, own.begin(),
                            [&](const Path& path) { return (path.from == ends[0] ? sent : received)[ends[0]].rate(); });
-    if (median(own) > kMaxRatePart * median(others)) continue;
+    const double busy = std::ranges::max(slow, {}, &Path::busy).busy;
+    if (median(own) > kMaxRatePart * median(others) || busy < kMinBusyOfSlow) continue;
     findings.push_back(blame(job, hosts, Kind::slow_nic, ends,
                              fmt::format("is slow: it carries {}, and the job's others {}", rate_text(median(own)),
                                          rate_text(median(others)))));

@@ -14,8 +14,11 @@ std::string_view state_of(const Report& report, size_t job) {
   const std::optional<Finding>& hang = report.stalls[job].hang;
   if (hang) return hang->kind == Finding::Kind::dead || hang->kind == Finding::Kind::failed ? "failed" : "hung";
   if (report.jobs[job].is_running()) return "running";
-  const Rank& last = *std::ranges::max_element(report.jobs[job].ranks, {}, &Rank::written);
-  return last.snapshot->has_ended ? "ended" : "unknown";
+  // A job may have gone on without a rank whose file stopped long before.
+  const auto was_cut_short = [end = report.jobs[job].written()](const Rank& rank) {
+    return rank.is_stale() && rank.written > end - kStaleAfter;
+  };
+  return std::ranges::any_of(report.jobs[job].ranks, was_cut_short) ? "unknown" : "ended";
 }
 
 std::string describe_job(const Report& report, size_t index, bool shows_user) {

@@ -71,6 +71,7 @@ class WaitGraph {
     uint64_t group;
     uint64_t collective;  // It is zero for a message.
     int peer;
+    std::optional<std::vector<int>> outside;  // The ranks of an outside wait, which has none of the above.
     auto operator<=>(const Key&) const = default;
   };
 
@@ -93,10 +94,15 @@ class WaitGraph {
 
   void add(size_t index, const Wait& wait) {
     const bool is_collective = wait.kind == Wait::Kind::collective;
-    const Key key{wait.group->id, is_collective ? wait.group->finished + 1 : 0, wait.peer};
+    const Key key = wait.outside != nullptr
+                        ? Key{.outside = wait.outside->ranks}
+                        : Key{wait.group->id, is_collective ? wait.group->finished + 1 : 0, wait.peer};
     const auto [entry, is_new] = needs_.try_emplace(key);
     Need& need = entry->second;
-    if (is_new) need = is_collective ? callers_of(key, wait.group->size) : peers_of(key);
+    if (is_new)
+      need = key.outside     ? absent_from(*key.outside)
+             : is_collective ? callers_of(key, wait.group->size)
+                             : peers_of(key);
     if (wait.peer >= 0 && !need.awaited.empty() && delivering_.contains(std::minmax(index, need.awaited.front())))
       return;
     need.waiting.push_back(index);
@@ -115,6 +121,15 @@ class WaitGraph {
                                    }),
             .missed =
                 is_join ? "has not joined the group" : fmt::format("has not called collective {}", key.collective - 1)};
+  }
+
+  Need absent_from(const std::vector<int>& numbers) const {
+    const std::set<int> needed(numbers.begin(), numbers.end());
+    const auto is_absent = [&](const Rank& rank, size_t) {
+      return (needed.empty() ? rank.number >= 0 : needed.contains(rank.number)) &&
+             std::ranges::count(rank.snapshot->outside_waits, numbers, &telemetry::RanksWait::ranks) == 0;
+    };
+    return {.awaited = ranks_where(job_, is_absent), .missed = "has not come to make the group"};
   }
 
   Need peers_of(const Key& key) const {

@@ -97,6 +97,8 @@ ProcessIdentity identify_process() {
     process.rank = number_in(rank);
     if (process.rank < 0) continue;
     process.launched = std::max(number_in(size), 0);
+    // Programs that start their own workers set RANK too.
+    process.is_supervised = Text(rank) != "RANK" || !variable("TORCHELASTIC_RUN_ID").empty();
     break;
   }
   return process;

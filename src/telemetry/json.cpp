@@ -62,6 +62,11 @@ void each_field(Is<MessageWait> auto& wait, const auto& field) {
   field("length", wait.length);
 }
 
+void each_field(Is<RanksWait> auto& wait, const auto& field) {
+  field("ranks", wait.ranks);
+  field("length", wait.length);
+}
+
 void each_field(Is<GroupActivity> auto& group, const auto& field) {
   field("id", Hex{group.id});
   field("rank", group.rank);
@@ -80,6 +85,7 @@ void each_field(Is<GroupActivity> auto& group, const auto& field) {
   field("failed_collective", group.failed_collective);
   field("failed_peer", group.failed_peer);
   field("dead", group.dead);
+  field("first_gone", group.first_gone);
 }
 
 void each_field(Is<EndpointActivity> auto& endpoint, const auto& field) {
@@ -111,6 +117,7 @@ void each_field(Is<Snapshot> auto& snapshot, const auto& field) {
   field("is_job_named", snapshot.process.is_job_named);
   field("rank", snapshot.process.rank);
   field("launched", snapshot.process.launched);
+  field("is_supervised", snapshot.process.is_supervised);
   field("host", snapshot.process.host);
   field("network", Hex{snapshot.process.network});
   field("pid", snapshot.process.pid);
@@ -120,6 +127,7 @@ void each_field(Is<Snapshot> auto& snapshot, const auto& field) {
   field("folder_clock_lead", snapshot.folder_clock_lead);
   field("has_ended", snapshot.has_ended);
   field("endpoints", snapshot.endpoints);
+  field("outside_waits", snapshot.outside_waits);
 }
 
 /// Writes the text directly. A tree of values allocates as it is destroyed, which aborts a process without memory.

@@ -15,6 +15,7 @@
 #include "telemetry/identity.h"
 #include "telemetry/isolated_thread.h"
 #include "telemetry/status_files.h"
+#include "telemetry/waits.h"
 
 namespace taketurns::telemetry {
 namespace {
@@ -158,6 +159,7 @@ class Reporter {
     }
     snapshot.retired = retired_;
     lock.unlock();
+    snapshot.outside_waits = outside_waits();
     EndpointActivity sum;
     for (const auto& sample : samples) add_counters(sum, snapshot.endpoints.emplace_back(*sample));
     const Bytes moved = sum.total.delivered + sum.received;

@@ -5,6 +5,10 @@
 
 namespace taketurns::telemetry {
 
+bool has_local_name(const ProcessIdentity& process) {
+  return process.job.starts_with("127.0.0.1:") || process.job.starts_with("localhost:");
+}
+
 void add_counters(EndpointActivity& sum, const EndpointActivity& part) {
   sum.total += part.total;
   sum.waited += part.waited;

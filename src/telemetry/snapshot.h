@@ -14,14 +14,21 @@ inline constexpr Duration kIdleInterval = std::chrono::seconds(5);
 
 struct ProcessIdentity {
   std::string job;
-  bool is_job_named = false;  ///< By a launcher or the user. Otherwise `job` is the program's name.
-  int rank = -1;              ///< Negative if unknown.
-  int launched = 0;           ///< How many ranks the launcher has started, or zero.
+  bool is_job_named = false;   ///< By a launcher or the user. Otherwise `job` is the program's name.
+  int rank = -1;               ///< Negative if unknown.
+  int launched = 0;            ///< How many ranks the launcher has started, or zero.
+  bool is_supervised = false;  ///< That launcher stops them all once one has failed.
   std::string host;
   uint64_t network = 0;  ///< It tells apart the network namespaces of hosts with one name.
   int pid = 0;
   uint64_t instance =
       0;  ///< It is random, since containers reuse pids, and a process may load two copies of this code.
+};
+
+/// An OutsideWait.
+struct RanksWait {
+  std::vector<int> ranks;
+  Duration length{};
 };
 
 struct Snapshot {
@@ -33,9 +40,12 @@ struct Snapshot {
   /// The sums of the counters of endpoints that are no longer listed.
   EndpointActivity retired;
   std::vector<EndpointActivity> endpoints;
+  std::vector<RanksWait> outside_waits;
   uint32_t user = 0;  ///< The owner of the file that it was read from. No file can state that of itself.
 };
 
+/// Whether its job is named after a loopback address, as jobs on every other host may be too.
+bool has_local_name(const ProcessIdentity& process);
 /// Adds the counters, and takes the worse of each gauge.
 void add_counters(EndpointActivity& sum, const EndpointActivity& part);
 /// The largest and latest of its groups whose ranks are the job's own, or null. Open endpoints come first.

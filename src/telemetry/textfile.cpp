@@ -49,6 +49,19 @@ std::vector<PeerActivity> notable_peers(const Snapshot& snapshot) {
   return chosen;
 }
 
+/// What tells the job from others of its name, if no launcher has made that unique: its host or its first large group.
+std::string run_of(const Snapshot& snapshot) {
+  if (snapshot.process.is_job_named) return has_local_name(snapshot.process) ? snapshot.process.host : "";
+  const GroupActivity* first = nullptr;
+  for (const EndpointActivity& endpoint : snapshot.endpoints) {
+    for (const GroupActivity& group : endpoint.groups) {
+      if (first == nullptr || std::pair(-group.size, group.opened) < std::pair(-first->size, first->opened))
+        first = &group;
+    }
+  }
+  return first == nullptr ? "" : fmt::format("{:x}", first->id);
+}
+
 struct Gauges {
   Duration current_wait{};
   int peers = 0;
@@ -88,10 +101,12 @@ Duration time_since_sending(const Snapshot& snapshot) {
 std::string to_textfile(const Snapshot& snapshot) {
   const ProcessIdentity& process = snapshot.process;
   // Prometheus keeps the label `job` for the target that it scrapes.
-  const std::string labels = fmt::format("{},{},{},{}", label("training_job", process.job),
-                                         label("rank", rank_text(rank_of(snapshot))), label("host", process.host),
-                                         label("process", fmt::format("{}-{:08x}", process.pid, process.instance)));
+  const std::string labels =
+      fmt::format("{},{},{},{},{}", label("training_job", process.job), label("run", run_of(snapshot)),
+                  label("rank", rank_text(rank_of(snapshot))), label("host", process.host),
+                  label("process", fmt::format("{}-{:08x}", process.pid, process.instance)));
   std::string text;
+  // Never change a help text. node_exporter drops the series of all files whose text differs from the first one's.
   const auto begin_family = [&text](std::string_view name, std::string_view help) {
     text += fmt::format("# HELP taketurns_{0} {1}\n# TYPE taketurns_{0} {2}\n", name, help,
                         name.ends_with("_total") ? "counter" : "gauge");
@@ -115,7 +130,7 @@ std::string to_textfile(const Snapshot& snapshot) {
   add("rank_lost_seconds_total", sum.time_lost, "Time that bursts took beyond their time at the best rate.");
   add("rank_collectives_total", sum.collectives, "Collectives completed.");
   add("rank_waiting_seconds_total", sum.waited, "Time in the operations of groups. A straggler has the least.");
-  add("rank_current_wait_seconds", now.current_wait, "For how long it has been held up by other ranks.");
+  add("rank_current_wait_seconds", now.current_wait, "Age of the operation that it waits for now.");
   add("rank_inactive_seconds", time_without_work(snapshot), "Time since a call succeeded or data was delivered.");
   add("rank_peers", now.peers, "Endpoints that it has lately sent to.");
   add("rank_silent_peers", now.silent_peers, "Those that do not answer.");

@@ -44,6 +44,9 @@ std::vector<Wait> waits_of(const Snapshot& snapshot) {
     for (const MessageWait& message : group->message_waits)
       add({group, Wait::Kind::message, message.peer, message.length});
   }
+  for (const RanksWait& wait : snapshot.outside_waits) {
+    if (!snapshot.has_ended) add({.kind = Wait::Kind::outside, .length = wait.length, .outside = &wait});
+  }
   return waits;
 }
 

@@ -6,15 +6,19 @@
 namespace taketurns::telemetry {
 
 struct Wait {
-  enum class Kind : uint8_t { collective, message };
+  enum class Kind : uint8_t { collective, message, outside };
 
-  const GroupActivity* group;
+  const GroupActivity* group;  ///< Null for an outside wait.
   Kind kind;
   int peer = -1;  ///< Of a message, as its group numbers it. It is negative for any.
   Duration length{};
   /// The process has gone on with its work since the wait began, so only a spare thread is held up.
   bool is_spare = false;
+  const RanksWait* outside = nullptr;
 };
+
+/// This process's present ones. Of those for the same ranks, only the longest is listed.
+std::vector<RanksWait> outside_waits();
 
 /// The waits point into the snapshot.
 std::vector<Wait> waits_of(const Snapshot& snapshot);

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import functools
 import hashlib
@@ -156,7 +157,8 @@ def join(request: Any, options: Options) -> Any:
         request.store, rank, job_ranks, timeout, check_alive, native_group() if is_subgroup else None
     )
     description = _describe(job_ranks)
-    cards = rendezvous.exchange({"addresses": offer, "machine": machine, "key": key_offer, "ranks": description})
+    with contextlib.closing(native.OutsideWait(job_ranks)) if is_subgroup else contextlib.nullcontext():
+        cards = rendezvous.exchange({"addresses": offer, "machine": machine, "key": key_offer, "ranks": description})
     _check_same_ranks(description, cards)
     try:
         key = job.keys.agree(key_file, dict(zip(job_ranks, cards, strict=True)))

@@ -34,6 +34,23 @@ def test_a_frozen_stuck_or_dead_rank_is_named_within_30_seconds(world):
     becomes(lambda: verdicts(world), expected, within=30)
 
 
+def test_a_rank_on_the_same_host_that_is_late_for_a_group_is_stuck_and_not_silent(world):
+    host = world.host()
+    script = """
+import os, time, taketurns
+rank, members = int(os.environ["RANK"]), [f"127.0.0.1:{port}" for port in (9000, 9001, 9002)]
+endpoint = taketurns.GroupEndpoint(taketurns.Key.from_file("key"), members[rank])
+first = taketurns.Group(endpoint, rank, members)
+first.barrier()
+time.sleep(1000 if rank == 2 else 1)
+taketurns.Group(endpoint, rank, members, name="second").barrier()
+"""
+    for rank in range(3):
+        variables = ["TAKETURNS_JOB=job", f"RANK={rank}", "WORLD_SIZE=3", "TAKETURNS_STATUS_DIR=status"]
+        host.start("env", *variables, "/usr/bin/python3", "-c", script)
+    becomes(lambda: verdicts(world), {"job": [("stuck", 2)]})
+
+
 def test_ranks_have_their_new_numbers_after_a_job_shrinks_and_grows(world):
     _, hosts = shaped_hosts(world, 4, "1gbit")
     ranks = start_job(world, hosts, "elastic", megabytes=0.5)

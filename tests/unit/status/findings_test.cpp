@@ -174,7 +174,7 @@ TEST(Nics, APeersPauseDoesNotCountAsTimeOnThePath) {
   meter.on_flow(flow, {.change = 1});
   clock.advance(kSampled + 10s);
   meter.on_flow(flow, {.change = -1, .delivered = Bytes(1000)});
-  EXPECT_EQ(flow.unreported.busy, 100ms);
+  EXPECT_EQ(flow.unreported.busy, 0ms);
 }
 
 TEST(Nics, LossOnEveryPathIsNoHostsFault) {

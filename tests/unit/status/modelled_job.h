@@ -34,17 +34,20 @@ struct ModelledJob {
                               .address = fmt::format("10.0.0.{}:1", next),
                               .rank = next,
                               .recent = {.delivered = Bytes(100'000'000), .busy = 1s}};
-      all.push_back(
-          {.process =
-               {.job = name, .is_job_named = true, .rank = rank, .launched = size, .host = fmt::format("h{}", rank)},
-           .started = kNow - 500s,
-           .written = kNow,
-           .endpoints = {{.id = id + rank,
-                          .address = fmt::format("10.0.0.{}:1", rank),
-                          .sampled = kSampled,
-                          .sampled_unix = kNow,
-                          .peers = {peer},
-                          .groups = {{.id = id, .rank = rank, .size = size, .called = 9, .finished = 9}}}}});
+      all.push_back({.process = {.job = name,
+                                 .is_job_named = true,
+                                 .rank = rank,
+                                 .launched = size,
+                                 .is_supervised = true,
+                                 .host = fmt::format("h{}", rank)},
+                     .started = kNow - 500s,
+                     .written = kNow,
+                     .endpoints = {{.id = id + rank,
+                                    .address = fmt::format("10.0.0.{}:1", rank),
+                                    .sampled = kSampled,
+                                    .sampled_unix = kNow,
+                                    .peers = {peer},
+                                    .groups = {{.id = id, .rank = rank, .size = size, .called = 9, .finished = 9}}}}});
     }
     add_iterations(all);
     return all;

@@ -147,6 +147,27 @@ TEST_P(Waits, ARankThatLacksANewGroupIsStuck) {
   EXPECT_EQ(verdict(files), named("stuck", 0));
 }
 
+TEST_P(Waits, ARankThatHasNotComeToTheStoreIsStuck) {
+  work_until(kStill);
+  files[0].outside_waits = {{{0, size - 1}, kStill}};
+  EXPECT_EQ(verdict(files), named("stuck", size - 1));
+  EXPECT_THAT(alerted(), testing::Contains(size - 1));
+  group(files[size - 1]).since_success = 100ms;
+  EXPECT_EQ(verdict(files), "");
+}
+
+TEST_P(Waits, AJobOfWhichOnlySomeRanksSaidSoHasNotEnded) {
+  work_until(kStill);
+  age(files[0], kStill + 1s);
+  for (int rank = 1; rank < size; ++rank) {
+    age(files[rank], kStill);
+    files[rank].has_ended = true;
+  }
+  EXPECT_THAT(state(), HasSubstr("job: unknown"));
+  age(files[0], kStill);
+  EXPECT_THAT(state(), HasSubstr("job: ended"));
+}
+
 TEST_P(Waits, AFailedCallFailsTheJobWithOrWithoutACulprit) {
   work_until(kStill);
   fail_on_all_but(1);
@@ -166,6 +187,42 @@ TEST_P(Waits, OnlyAJobThatSaysSoHasEnded) {
   EXPECT_EQ(verdict(files), named("dead", 1));
   for (Snapshot& file : files) file.has_ended = true;
   EXPECT_THAT(state(), HasSubstr("job: ended"));
+}
+
+TEST_P(Waits, ForkedWorkersThatEndWithoutAWordNeedNotHaveFailed) {
+  work_until(kStill);
+  for (Snapshot& file : files) {
+    age(file, kStill);
+    file.process.is_supervised = false;
+  }
+  group(files[0]).dead = {group(files[0]).first_gone = 1};
+  EXPECT_THAT(state(), HasSubstr("job: unknown"));
+}
+
+TEST_P(Waits, ALateRanksOwnFailureIsNoSignThatTheJobWentOn) {
+  work_until(100s);
+  fail_on_all_but(-1);
+  for (Snapshot& file : files) file.endpoints[0].groups.resize(1);
+  files[0].endpoints[0].failed = kSampled - 90s;
+  files[1].endpoints[0].waiting = {{kSampled - 1s, kSampled}};
+  EXPECT_THAT(state(), HasSubstr("job: failed"));
+}
+
+TEST_P(Waits, ALaterTransferDoesNotHideAFailedJobOfItsName) {
+  work_until(kStill);
+  fail_on_all_but(-1);
+  for (Snapshot& file : files) age(file, kStill);
+  files.push_back(
+      {.process = {.job = "job", .is_job_named = true}, .started = kNow, .written = kNow, .has_ended = true});
+  EXPECT_THAT(state(), HasSubstr("failed"));
+}
+
+TEST(ClosedGroup, DoesNotPassForWorkForEver) {
+  Clock clock(kSampled);
+  Meter meter(clock, 1ms);
+  meter.remove_group(meter.add_group({[] { return GroupActivity{.successes = 1, .since_success = 1s}; }}));
+  clock.advance(kSampled + kStill);
+  EXPECT_EQ(meter.sample().groups.at(0).since_success, kStill + 1s);
 }
 
 TEST(FailedCall, IsWrittenAtOnceAndKeptUntilALaterCallSucceeds) {

@@ -16,9 +16,16 @@
 #include "leaving.h"
 #include "log.h"
 #include "signals.h"
+#include "telemetry/outside_wait.h"
 
 namespace taketurns::pytorch {
 namespace {
+
+struct ClosableWait {
+  explicit ClosableWait(std::vector<int> ranks) : wait(std::move(ranks)) {}
+
+  std::optional<OutsideWait> wait;
+};
 
 namespace py = pybind11;
 
@@ -227,6 +234,9 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   py::class_<Carrier>(module, "Carrier", py::module_local())
       .def_property_readonly("name", &Carrier::name)
       .def_property_readonly("id", &Carrier::id);
+  py::class_<ClosableWait>(module, "OutsideWait", py::module_local())
+      .def(py::init<std::vector<int>>())
+      .def("close", [](ClosableWait& self) { self.wait.reset(); });
   bind_environment(module);
   module.def("addresses_by_interface", addresses_by_interface);
   module.def("connections_to_port", connections_to_port);

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+namespace taketurns {
+
+/// For as long as it lives, the status files show a wait that no group knows of, such as one in a launcher's store.
+class OutsideWait {
+ public:
+  /// The process waits until these ranks of its job have made the same call. An empty list stands for all.
+  explicit OutsideWait(std::vector<int> ranks = {});
+  OutsideWait(const OutsideWait&) = delete;
+  OutsideWait& operator=(const OutsideWait&) = delete;
+  ~OutsideWait();
+};
+
+}  // namespace taketurns

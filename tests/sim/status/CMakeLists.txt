@@ -1,0 +1,1 @@
+taketurns_test(verdicts taketurns_group taketurns_sim taketurns_status)
