@@ -68,6 +68,9 @@ An earlier version of this page denied that. `EverySuccession` plays the same 71
 shows that there was a predecessor, so its successor waits out a lease even at an empty peer. Attempts cannot be the default, since a person who runs a program again has none, and the two ends' launchers may count differently.
 They do not close the fourth class, where neither end is told anything. Nothing at all stops a process that is frozen between `receive` and its effect, or a pause that a hypervisor hides from every clock.
 
+The tester of the operator's tools froze a receiver for only 0.5 s, and moved its name to a successor. The sender never noticed, so the old receiver went on alone, and nothing was delivered twice.
+We did not make a healthy sender follow its name: a name server that returns some of a name's addresses in turn would then move healthy streams.
+
 ## Successors that a peer has forgotten
 
 These three were wrong in the first version of the lease, and each has a test that failed.
