@@ -35,6 +35,7 @@ The control law's limits are not among these. [The deleted tests](#the-deleted-t
 | Tests of resuming were narrowed | `FlushBeforeAnEmptyMessage.*` flushes each message again, and passes. Four cases of `FlushBetweenCommits` failed, and have since been fixed. Starts before a CRC must fail, which `NoRecordFromBeforeTheUpgrade*` demands. |
 | Limits grew by 3.25 s | Kept. Each is the old limit plus the successor's wait, without which a predecessor could still hold its lease. With the old limits put back, the three tests of names and moves took 3.6 to 4.4 s, within the 5 s allowed for a wiped disk. |
 | New tests lost cases | The shape of twelve small calls is back, and open: 1.32 for a limit of 1.25. Exits are tested with 8 ranks again, and layouts with 20 seeds. The barrier's limit is exact for its radix of 4. `CoreContention` is no longer told of losses under 300 µs, so its cases of 50 µs cannot occur. |
+| Early scripts had no copy | 69 of the 71 ran unchanged, and 68 pass. `slice-crosses-three-times` passed on 0.4, and now takes 17 ms for 6. It is copied and open. The other two time a handler or need older system libraries, and were not run. |
 | One relaunch for two | It has two again, judges failed jobs and prints the bystanders' times. It is still open: 29% was resent, against 1.5% in the control, on three shared cores. |
 
 ### The excuses for `fenced`
