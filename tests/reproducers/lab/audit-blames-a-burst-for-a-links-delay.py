@@ -29,7 +29,7 @@ def script():
         cannot("sim failed")
     audit = taketurns("audit", "out")
     verdict = next((" ".join(line.split()) for line in audit.out.splitlines() if line.startswith("3. ")), audit.err)
-    return audit.wait() != 0, f"audit exited {audit.wait()}: {verdict}"
+    return audit.wait() not in (0, 4), f"audit exited {audit.wait()}: {verdict}"
 
 
 play(script)

@@ -24,7 +24,7 @@ def script():
     Path("scenario.toml").write_text(SCENARIO)
     taketurns("sim", "scenario.toml", "--out", "run")
     audit = taketurns("audit", "run")
-    if audit.wait() not in (0, 2):
+    if audit.wait() not in (0, 2, 4):
         cannot(f"{audit.out}{audit.err}")
     return audit.wait() == 2, " ".join(audit.out.partition("\n3. ")[2].partition("\n4. ")[0].split())
 

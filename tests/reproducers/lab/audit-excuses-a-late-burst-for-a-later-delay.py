@@ -11,7 +11,7 @@ EVENT = '[[event]]\nat = "2.5s"\nfor = "100ms"\ndo = "degrade"\nlink = ["left", 
 
 def script():
     audit = audit_with_a_late_burst(lone_job(5) + EVENT + ("" if CONTROL else 'delay = "100ms"\n'))
-    return audit.wait() == 0, f"the audit exited {audit.wait()}: {verdict(audit, 3)}"
+    return audit.wait() in (0, 4), f"the audit exited {audit.wait()}: {verdict(audit, 3)}"
 
 
 play(script)

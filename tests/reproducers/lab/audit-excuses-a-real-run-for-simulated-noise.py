@@ -9,7 +9,7 @@ from lib.rig import CONTROL, play
 
 def script():
     audit = audit_with_a_late_burst(lone_job(5, fabric="" if CONTROL else 'longest_absence = "100ms"'))
-    return audit.wait() == 0, f"the audit exited {audit.wait()}: {verdict(audit, 3)}"
+    return audit.wait() in (0, 4), f"the audit exited {audit.wait()}: {verdict(audit, 3)}"
 
 
 play(script)

@@ -25,7 +25,7 @@ def script():
         process.kill()
     audit = taketurns("audit", "out")
     verdict = next((" ".join(line.split()) for line in audit.out.splitlines() if line.startswith("3. ")), audit.err)
-    return audit.wait() != 0, f"audit exited {audit.wait()}: {verdict}"
+    return audit.wait() not in (0, 4), f"audit exited {audit.wait()}: {verdict}"
 
 
 play(script)

@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 PROGRAM = os.environ["TAKETURNS_PROGRAM"]
+NOTHING_BROKEN = {0, 4}  # The audit's exit codes. An outage that it is not told of may make a burst late.
 PATIENCE = 120
 JOBS = """
 duration = "{duration}"
@@ -239,8 +240,8 @@ def test_hosts_share_a_run_and_one_that_crashes_rejoins_it(tmp_path, start, rest
     assert "3 hosts" in run("report", *hosts.folders).stdout
 
 
-@pytest.mark.parametrize(("lost", "code"), [("taketurns-disks", 0), (".", 3)])
-def test_a_host_that_rejoins_without_its_disks_breaks_no_promise(tmp_path, start, lost, code):
+@pytest.mark.parametrize(("lost", "codes"), [("taketurns-disks", NOTHING_BROKEN), (".", {3})])
+def test_a_host_that_rejoins_without_its_disks_breaks_no_promise(tmp_path, start, lost, codes):
     hosts = Hosts(tmp_path, start, "6s")
     copies = [hosts.start(index) for index in range(3)]
     wait_until(lambda: any(log.read_text().count(",committed,") > 2 for log in hosts.folders[1].glob("logs/*")))
@@ -250,7 +251,7 @@ def test_a_host_that_rejoins_without_its_disks_breaks_no_promise(tmp_path, start
     copies[1] = hosts.start(1)
     assert [copy.wait(PATIENCE) for copy in copies] == [0, 0, 0]
     audit = run("audit", *hosts.folders)
-    assert audit.returncode == code and ("beginning of its logs" in audit.stderr) == (code == 3), audit
+    assert audit.returncode in codes and ("beginning of its logs" in audit.stderr) == (3 in codes), audit
 
 
 @pytest.mark.parametrize(("lost", "how"), [([1, 0], signal.SIGKILL), ([1], signal.SIGTERM)])
@@ -272,7 +273,7 @@ def test_hosts_that_rejoin_keep_their_logs_and_disks(tmp_path, start, lost, how)
         assert copy.wait(PATIENCE) == 0, copy.communicate()
     assert all(log.read_text().startswith(text) for log, text in logs.items())
     audit = run("audit", *hosts.folders)
-    assert audit.returncode == 0 and "an outage that the scenario does not list" in audit.stdout, audit
+    assert audit.returncode in NOTHING_BROKEN and "an outage that the scenario does not list" in audit.stdout, audit
 
 
 def test_a_host_that_never_returns_is_part_of_the_report(tmp_path, start):
@@ -282,7 +283,7 @@ def test_a_host_that_never_returns_is_part_of_the_report(tmp_path, start):
     copies[2].kill()
     assert [copy.wait(PATIENCE) for copy in copies[:2]] == [0, 0]
     assert "3 hosts" in run("report", *hosts.folders).stdout
-    assert run("audit", *hosts.folders).returncode == 0
+    assert run("audit", *hosts.folders).returncode in NOTHING_BROKEN
 
 
 def test_folders_are_merged_if_their_hosts_played_together_and_only_then(tmp_path, start):
