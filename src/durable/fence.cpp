@@ -49,9 +49,9 @@ Fence::Fence(const Credentials& own, const SavedHolder& holder, const Clock& clo
   own_.earlier_watch = continues_watch ? holder.watched : Duration{};
   first_downtime_ = continues_watch ? holder.first_downtime : own_.downtime;
   if (downtime) holder_opened_ = opened_ - with_drift(holder.max_age + *downtime);
-  if (const auto since = uptime.since(holder.admitted))
-    holder_opened_by_ = opened_ - less_drift(holder.min_age + *since);
-  if (holder.awaits_expiry) lease_expires_ = opened_awake_ + kSuccessorsWait;
+  const std::optional<Duration> held_for = uptime.since(holder.admitted);
+  if (held_for) holder_opened_by_ = opened_ - less_drift(holder.min_age + *held_for);
+  if (holder.awaits_expiry) lease_expires_ = opened_awake_ + kSuccessorsWait - held_for.value_or(Duration{});
 }
 
 Credentials Fence::present() const {
@@ -204,6 +204,7 @@ void Fence::make_holder(const Credentials& peer) {
   own_.peer_attempt = peer.attempt;
   if (disk_ == nullptr) return;
   lease_.on_new_peer(peer.age);
+  const Time earlier_expiry = lease_expires_;
   if (disregarded_lock_ != 0 && disregarded_lock_ != peer.lock)
     lease_expires_ = std::max(lease_expires_, opened_awake_ + kSuccessorsWait);
   const bool is_presumed = std::exchange(is_holder_presumed_, false);
@@ -218,9 +219,11 @@ void Fence::make_holder(const Credentials& peer) {
   if (peer.lock != holder_.lock) own_.downtime = kForever;
   if (holder_.last_served == 0)
     holder_.last_served = holder_.incarnation != 0 ? holder_.incarnation : SavedHolder::kNobody;
-  holder_.incarnation = peer.incarnation;
+  const bool has_returned = std::exchange(holder_.incarnation, peer.incarnation) == peer.incarnation;
   holder_.lock = own_.peer_lock = peer.lock;
-  note_min_age(peer.age);
+  // The next opening counts a wait from the saved admission, so one that only goes on keeps its date.
+  const bool continues_wait = has_returned && awaits_expiry() && lease_expires_ == earlier_expiry && can_date_holder();
+  if (!continues_wait) note_min_age(peer.age);
 }
 
 void Fence::note_min_age(Duration age) {

@@ -238,6 +238,18 @@ TEST_F(Lease, SuccessorWaitsThoughTheReceiverRestartsMeanwhile) {
   EXPECT_GT(deliver_more(), 3s);
 }
 
+TEST_F(Lease, SuccessorWaitsOnlyOnceThoughTheReceiverKeepsRestarting) {
+  start_afresh(kSeekable);
+  a.host.pause();
+  sender = &clone(a).open_sender(b, kSeekable);
+  for (int life = 0; life < 4; ++life) {
+    bed.run_for(700ms);
+    b.restart();
+    b.open_sink(kSeekable);
+  }
+  EXPECT_THAT(2800ms + deliver_more(), testing::AllOf(testing::Ge(3250ms), testing::Lt(4s)));
+}
+
 TEST_F(Lease, WaitShowsAsAStall) {
   start_afresh(kSeekable);
   a.host.kill();
