@@ -141,6 +141,11 @@ void Communicator::on_scheduler_change() {
   continue_closing();
 }
 
+void Communicator::end_collectives() {
+  is_limit_due_ = true;
+  continue_ending_calls();
+}
+
 void Communicator::end_calls(Completion completion) {
   if (!last_call_) last_call_.emplace();
   awaiting_idle_.push_back(std::move(completion));
@@ -151,7 +156,12 @@ bool Communicator::has_ended_calls(int rank) { return point_to_point_.has_ended_
 
 // The callbacks that have a place in the order may still make calls.
 void Communicator::continue_ending_calls() {
-  if (!last_call_ || !order_.is_empty()) return;
+  if (!order_.is_empty()) return;
+  if (std::exchange(is_limit_due_, false) && !stopped_) {
+    membership_.limit_calls(scheduler_.submitted());
+    point_to_point_.on_change_elsewhere();
+  }
+  if (!last_call_) return;
   if (!stopped_) point_to_point_.end_calls(*last_call_);
   succession_.on_change();
   if (awaiting_idle_.empty()) return;  // A change of this group tells the limit by itself.

@@ -38,6 +38,7 @@ class Communicator {
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
   /// Forgets a receive that has matched no message, without finishing it. Returns whether there was one.
   bool withdraw(uint64_t id);
+  bool redirect(uint64_t id, Output data) { return point_to_point_.redirect(id, data); }
   void set_timeout(Duration timeout) { membership_.set_timeout(timeout); }
   void abort(std::string_view reason);
   /// The application has seen a send or receive fail.
@@ -46,7 +47,8 @@ class Communicator {
   void fail_locally(const Error& error);
   /// The join may be waiting for a connection.
   void on_witness_change() { scheduler_.resume(); }
-  /// These two are Group's.
+  /// These three are Group's.
+  void end_collectives();
   void end_calls(Completion completion);
   bool has_ended_calls(int rank);
   /// Once the collectives so far have ended, agrees on the next generation, which ends this one. Call it once at most.
@@ -103,6 +105,7 @@ class Communicator {
   bool has_joined_ = false;
   /// It is set once the program has made its last call, and lists the ranks whose messages a change may cut off.
   std::optional<std::vector<int>> last_call_;
+  bool is_limit_due_ = false;  // The program has called end_collectives(), and the others have yet to be told.
   std::vector<Completion> awaiting_idle_;
   std::optional<Succession::Outcome> outcome_;  // It is kept for change(), if it comes before that.
   std::function<void(const Succession::Outcome&)> on_outcome_;

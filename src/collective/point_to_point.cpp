@@ -142,12 +142,24 @@ void PointToPoint::on_awaited(int peer) {
   has_joined_ ? guarded([&] { last_calls_.on_asked(peer); }) : early_askers_.push_back(peer);
 }
 
-bool PointToPoint::withdraw(uint64_t id) {
+PointToPoint::Receives::iterator PointToPoint::unmatched_receive(uint64_t id) {
   const auto entry = tickets_by_id_.lower_bound({id, 0});
-  if (entry == tickets_by_id_.end() || entry->first != id) return false;
+  if (entry == tickets_by_id_.end() || entry->first != id) return receives_.end();
   const auto receive = receives_.find(entry->second);
-  if (receive->second.number) return false;
+  return receive->second.number ? receives_.end() : receive;
+}
+
+bool PointToPoint::withdraw(uint64_t id) {
+  const auto receive = unmatched_receive(id);
+  if (receive == receives_.end()) return false;
   take_receive(receive);
+  return true;
+}
+
+bool PointToPoint::redirect(uint64_t id, Output data) {
+  const auto receive = unmatched_receive(id);
+  if (receive == receives_.end() || receive->second.data.size() != data.size()) return false;
+  receive->second.data = data;
   return true;
 }
 

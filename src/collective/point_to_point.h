@@ -26,6 +26,7 @@ class PointToPoint {
   void send(Input data, int destination, int tag, ElementType type, Completion completion);
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
   bool withdraw(uint64_t id);
+  bool redirect(uint64_t id, Output data);
   /// Starts the operations that were called before the join had succeeded.
   void on_joined();
   /// The rank has left or died.
@@ -148,6 +149,7 @@ class PointToPoint {
   void on_clear_to_send(uint64_t number, Send& send);
   void on_request(Request request);
   Request take_unmatched(Ticket ticket);
+  Receives::iterator unmatched_receive(uint64_t id);
   Completion take_receive(Receives::iterator receive);
   void match(Receives::iterator entry, const Request& request);
   void send_receipt(Receives::iterator receive);

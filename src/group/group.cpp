@@ -216,6 +216,8 @@ class Group::Implementation {
     return label_;
   }
 
+  void end_collectives() { state_.post(group_, std::mem_fn(&Communicator::end_collectives)); }
+
   void abort(std::string_view reason) {
     state_.post(group_, [reason = std::string(reason)](Communicator& communicator) { communicator.abort(reason); });
   }
@@ -354,6 +356,7 @@ int Group::newcomers_waiting() const { return implementation_->newcomers_waiting
 NextGroup Group::begin_change(const ChangeOptions& options) { return implementation_->begin_change(options); }
 
 bool Group::has_ended_calls(int rank) const { return implementation_->has_ended_calls(rank); }
+void Group::end_collectives() { implementation_->end_collectives(); }
 Operation Group::end_calls() { return implementation_->start(Kind::send, std::mem_fn(&Communicator::end_calls)); }
 
 Group Group::shrink(std::vector<int> excluded) {

@@ -182,6 +182,17 @@ bool Operation::withdraw() const {
   return endpoint && state_->kind_ == State::Kind::receive && endpoint->withdraw(state_, *state_->group_);
 }
 
+bool Operation::redirect(Output data) const {
+  const auto endpoint = state_->group_->endpoint.lock();
+  if (!endpoint || state_->kind_ != State::Kind::receive) return false;
+  bool is_redirected = false;
+  endpoint->call([&](Transport&) {
+    collective::Communicator* const communicator = state_->group_->communicator;
+    is_redirected = communicator != nullptr && communicator->redirect(state_->id(), data);
+  });
+  return is_redirected;
+}
+
 void Operation::on_done(std::function<void()> action) const {
   using enum collective::CallbackKind;
   action = named_callback(state_->group_, state_->kind_ == State::Kind::collective ? of_collective : of_message,

@@ -174,6 +174,36 @@ TEST_P(Messages, AReceiveThatWasWithdrawnTakesNone) {
   }
 }
 
+TEST_P(Messages, AReceiveMayGetAnotherBufferUntilItIsMatched) {
+  LocalJob job(GetParam(), 2);
+  for (const size_t count : {1, 500'000}) {
+    Numbers sent(count, 7);
+    Numbers first(count);
+    Numbers second(count);
+    const Operation receive = job.groups[0]->receive(bytes(first), 1);
+    job.run([](Group& group, int) { return group.barrier(); });
+    EXPECT_FALSE(receive.redirect(bytes(second).subspan(1)));
+    EXPECT_TRUE(receive.redirect(bytes(second)));
+    job.groups[1]->send(bytes(sent), 0).wait();
+    EXPECT_FALSE(receive.redirect(bytes(first)));
+    receive.wait();
+    EXPECT_TRUE(first == Numbers(count) && second == sent);
+  }
+}
+
+TEST_P(Messages, OutlastTheEndOfARanksCollectives) {
+  LocalJob job(GetParam(), 2);
+  Numbers sent{7};
+  Numbers received{0};
+  job.run([](Group& group, int) { return group.barrier(); });
+  job.groups[0]->end_collectives();
+  const Operation receive = job.groups[1]->receive(bytes(received), 0);
+  job.groups[0]->send(bytes(sent), 1).wait();
+  receive.wait();
+  EXPECT_EQ(received, sent);
+  expect_all_fail({job.groups[1]->barrier()}, ErrorCode::aborted, "shrinks or grows");
+}
+
 using Lanes = OnEachTransport;
 INSTANTIATE_ON_EACH_TRANSPORT(Lanes);
 
