@@ -18,7 +18,8 @@ import torch
 from torch._C._distributed_c10d import Work
 
 from . import ddp_hooks, extension
-from .turns import Sequence, Turn, finish, is_in_a_turn
+from .runner import is_in_an_action, making_way
+from .turns import Sequence, Turn, finish
 
 _MAX_NAME = 20  # So that a collective's label has room for the rest.
 _add_done_callback = torch._C.Future.add_done_callback
@@ -46,6 +47,9 @@ class _Origin:
         """Any callback may be the one to complete a program's own future."""
         return turn in self.turns or not self.sources
 
+    def may_need_a_turn(self) -> bool:
+        return not self.sources or not all(turn.has_ended for turn in self.turns)
+
 
 # The futures of this backend's works, and those that are derived from them or from a program's own futures.
 _origins: dict[weakref.ref[Any], _Origin] = {}
@@ -67,8 +71,9 @@ def _seen_done(origin: _Origin) -> _Origin:
 def _noting_completion(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def set_result(self: Any, result: Any) -> None:
+        if not is_in_an_action():
+            _set_origin(self, _seen_done(_Origin()))
         original(self, result)
-        _set_origin(self, _seen_done(_Origin()))
 
     return set_result
 
@@ -122,9 +127,15 @@ def _relay_in_turn(sequence: Sequence, future: Any, origin: _Origin, relay: Any)
         relay.set_result(None)
 
     if origin.needs_only_collectives:
-        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works),))
+        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works, lambda: _done(future)),))
+
+    def pass_on_from_its_completer(_: Any) -> None:
+        """If a turn may have completed it before the attachment, the callback must follow that turn on every rank."""
+        is_outside_turns = origin.sources or (_origin_of(future) or origin).seen_done_by or not sequence.turns
+        sequence.add(pass_on) if ddp_hooks.current_sequence() and (origin.turns or not is_outside_turns) else pass_on()
+
     # It may never be done, so it must not hold up the sequence.
-    _add_done_callback(future, lambda _: sequence.add(pass_on) if ddp_hooks.current_sequence() else pass_on())
+    _add_done_callback(future, pass_on_from_its_completer)
     return origin
 
 
@@ -154,7 +165,7 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
             if ddp_hooks.must_precede_the_next_hook(callback):
                 sequence.finish()
         else:
-            if origin and origin.needs_only_collectives and is_in_a_turn():
+            if origin and origin.needs_only_collectives and is_in_an_action():
                 _await_end(future)  # So that it runs within the turn.
             derived = original(future, run)
         if exits:  # PyTorch would turn a Ctrl-C in a callback that runs at once into the future's error.
@@ -172,7 +183,9 @@ def _awaiting_sources(original: Callable[..., Any]) -> Callable[..., Any]:
         if (origin := _origin_of(future)) is None:
             return original(future)
         finish(origin.may_need)
-        value = extension.load().wait_for_future(original, future, origin.sources)
+        may_need_a_later_turn = is_in_an_action() and origin.may_need_a_turn() and not _done(future)
+        with making_way() if may_need_a_later_turn else contextlib.nullcontext():
+            value = extension.load().wait_for_future(original, future, origin.sources)
         if ddp_hooks.current_sequence():
             _set_origin(future, _seen_done(origin))
             ddp_hooks.note_awaited(origin.works)

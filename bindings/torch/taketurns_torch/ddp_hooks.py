@@ -120,11 +120,13 @@ def watching_the_hook(original: Callable[..., None]) -> Callable[..., None]:
             if sequence.turns and (left := _after_shadowing.get()) is not None:
                 left += [sequence.finish, future.wait]
                 (future := torch.futures.Future()).set_result(bucket.buffer())
-            elif torch._C._current_autograd_node() is None:  # A static graph's first buckets come after the pass.
-                if bucket.is_last():
-                    sequence.finish()
-            elif bucket.is_last() or _this_thread.nested_passes == 1:  # DDP may skip the last bucket.
-                torch.autograd.Variable._execution_engine.queue_callback(sequence.end_pass)  # Before DDP's final wait.
+            elif torch._C._current_autograd_node() is None:
+                sequence.finish()  # A static graph's first buckets come after the pass, and none may be the last.
+            else:
+                sequence.results.append(future)
+                # DDP may skip the last bucket. Its own final wait comes after this callback.
+                if bucket.is_last() or _this_thread.nested_passes == 1:
+                    torch.autograd.Variable._execution_engine.queue_callback(sequence.end_pass)
             return future
 
         original(reducer, state, hook)
@@ -139,6 +141,7 @@ def _finishing_its_callbacks(original: Callable[..., bool]) -> Callable[..., boo
         result = original(self, *arguments, **options)
         if result:
             turns.finish(lambda turn: turn.follows(self))
+            turns.await_others(self)
             _this_thread.awaited_works.append(weakref.ref(self))
         return result
 
@@ -150,7 +153,7 @@ def _minding_its_callbacks(original: Callable[[Any], bool]) -> Callable[[Any], b
 
     @functools.wraps(original)
     def is_completed(self: Any) -> bool:
-        if not original(self):
+        if not original(self) or turns.others_that_follow(self):
             return False
         sequence = current_sequence()
         if sequence and any(turn.follows(self) and not turn.has_ended for turn in sequence.turns):

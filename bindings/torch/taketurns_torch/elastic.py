@@ -115,8 +115,6 @@ def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timed
     last_call, size = _settle_last_call(group), group.size()
     was_out_of_reach = ours.has_failed_by_silence() or ours.has_deaths()
     backend, store = joining.backend_in(carrier), c10d._get_process_group_store(group)
-    while hasattr(store, "underlying_store"):
-        store = store.underlying_store
     job_ranks = None if is_default else c10d.get_process_group_ranks(group)
     if job_ranks is None:  # The ranks get new numbers, so no other group can stay.
         for other in c10d._world.pg_map:
@@ -131,6 +129,8 @@ def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timed
 def _register(backend: Any, name: str, store: Any, last_job_ranks: list[int] | None) -> Any:
     """As PyTorch's shrink_group() does, which would connect to the store again. None makes it the default group."""
     world = c10d._world
+    while hasattr(store, "underlying_store"):  # Members and newcomers hold it under different prefixes.
+        store = store.underlying_store
     store = c10d.PrefixStore(f"{name}/", store)
     group = c10d.ProcessGroup(store, backend.rank(), backend.size())
     group._set_default_backend(c10d.ProcessGroup.BackendType.CUSTOM)

@@ -15,10 +15,12 @@ from typing import Any
 import torch
 from torch.distributed import distributed_c10d as c10d
 
+from . import extension
 from .lookup import native_group
-from .rendezvous import Rendezvous, check_can_come
+from .rendezvous import Rendezvous
 
 _TIME_TO_RETURN = 30.0  # Seconds. A rank that the default group has lost may only have been paused.
+_TIME_TO_DELIVER = 2.0  # A call of Gloo's has ended once the kernel has its data.
 _UNUSED_TAG = 2**31 - 1
 
 # Under TORCH_DISTRIBUTED_DEBUG=DETAIL, each of a group's collectives first waits in one of these.
@@ -31,12 +33,18 @@ class Connections:
     def __init__(self, groups: list[Any]) -> None:
         self._idle = [_checkers[group] for group in groups if group in _checkers]
         with_gloo = [group for group in groups if "cpu:gloo" in c10d._world.pg_backend_config.get(group, "")]
-        self._maybe_busy = [group._get_backend(torch.device("cpu")) for group in with_gloo]
+        self._last_busy = dict.fromkeys(with_gloo, time.monotonic())
 
     def release(self, has_fault: bool) -> None:
-        """Gloo does not tell whether calls are running, so only a fault justifies the risk of cutting one short."""
-        while self._idle or (has_fault and self._maybe_busy):
-            _disconnect((self._idle or self._maybe_busy).pop())
+        """Only a fault justifies cutting a call short."""
+        while self._idle:
+            _disconnect(self._idle.pop())
+        for group in list(self._last_busy):
+            if not extension.load().is_done_with_gloo(group.group_name):
+                self._last_busy[group] = time.monotonic()
+            if has_fault or time.monotonic() - self._last_busy[group] > _TIME_TO_DELIVER:
+                del self._last_busy[group]
+                _disconnect(group._get_backend(torch.device("cpu")))
 
 
 def _disconnect(backend: Any) -> None:
@@ -55,9 +63,14 @@ def _noting_the_checker(original: Callable[..., None]) -> Callable[..., None]:
     return initialize
 
 
-def _check(world: Any, ranks: list[int], end_of_patience: float) -> None:
-    if time.monotonic() > end_of_patience or world.change_among(ranks):
-        check_can_come(world, ranks)
+def _was_only_silent(loss: str | None) -> bool:
+    return loss is not None and "port is closed" not in loss and "has left" not in loss
+
+
+def _check(world: Any, ranks: list[int], watched: list[int], end_of_patience: float) -> None:
+    change, loss = world.change_among(ranks), world.loss_among(watched)
+    if change or (loss and (not _was_only_silent(loss) or time.monotonic() > end_of_patience)):
+        raise torch.distributed.DistBackendError(f"taketurns: {loss or change}")
 
 
 def _meeting_first(original: Callable[..., None]) -> Callable[..., None]:
@@ -65,9 +78,13 @@ def _meeting_first(original: Callable[..., None]) -> Callable[..., None]:
 
     def initialize(backend: Any, *arguments: Any, **options: Any) -> None:
         maker = sys._getframe(1)
+        if maker.f_code.co_name == "_create_gloo_process_group" and not options.get("enable_reconfigure"):
+            maker = sys._getframe(2)  # From PyTorch 2.14 on.
         names = maker.f_locals if maker.f_code.co_name == "_new_process_group_helper" else {}
         if (ranks := names.get("global_ranks_in_group")) and (world := native_group()) is not None:
-            check = functools.partial(_check, world, ranks, time.monotonic() + _TIME_TO_RETURN)
+            # The default group cannot know whether a rank that it has given up earlier is back.
+            watched = [rank for rank in ranks if not _was_only_silent(world.loss_among([rank]))]
+            check = functools.partial(_check, world, ranks, watched, time.monotonic() + _TIME_TO_RETURN)
             store, timeout = c10d.PrefixStore("before Gloo", arguments[0]), names["timeout"].total_seconds()
             Rendezvous(store, arguments[1], ranks, timeout, check, world).exchange(None)
         original(backend, *arguments, **options)

@@ -40,6 +40,7 @@ class _Held:
     holds: int = 0
     thread: int | None = threading.main_thread().ident  # The one that holds them.
     first_ctrl_c: float = 0.0
+    has_callback_ended: Callable[[], bool] = lambda: True  # See hold_until().
     stalled_call: int = 0  # The number of the last one that a handler has stopped waiting for.
 
 
@@ -81,16 +82,26 @@ def hold() -> Iterator[None]:
         _release()
 
 
+def hold_until(has_callback_ended: Callable[[], bool]) -> None:
+    """For a callback that follows a collective, but runs where the backend does not see it."""
+    _held.has_callback_ended = has_callback_ended
+
+
 def _release() -> None:
     """The program stands still meanwhile, so that the handlers keep their place among its calls."""
     if not _held.handlers or _held.holds:
         return
+    native = extension.load()
+    earlier_detours = native.detours_so_far()
     try:
-        _held.holds += 1
-        _await_collectives()
+        try:
+            _held.holds += 1
+            _await_collectives()
+        finally:
+            _held.holds -= 1
+            _run_handlers()
     finally:
-        _held.holds -= 1
-        _run_handlers()
+        native.end_detours_after(earlier_detours)
 
 
 def _run_handlers() -> None:
@@ -104,6 +115,17 @@ def _run_handlers() -> None:
 
 
 def _await_collectives() -> None:
+    """It also begins the detours of posted receives, which the caller must end."""
+    _await_lent_tensors()
+    if not _held.has_callback_ended():
+        end = time.monotonic() + _MAX_STALL
+        while not _held.has_callback_ended() and time.monotonic() < end:
+            time.sleep(_STEP / 10)
+        _held.has_callback_ended = lambda: True
+    _await_lent_tensors()
+
+
+def _await_lent_tensors() -> None:
     native, stall = extension.load(), 0.0
     patience = _MAX_STALL + native.length_of_recent_wait()  # A rank that was late may be as late again.
     if not (lent := native.await_lent_tensors(_held.stalled_call, _STEP)):
@@ -115,7 +137,7 @@ def _await_collectives() -> None:
         stall += _STEP
         if may_move > 0 and (progress := native.bytes_moved() - moved) >= _MIN_PROGRESS:
             stall, moved, may_move = 0.0, moved + progress, may_move - progress
-    _held.stalled_call = lent.last_call
+    _held.stalled_call, _held.has_callback_ended = lent.last_call, lambda: True
     text = "taketurns: a signal handler runs beside a collective that has stalled; its tensors may change"
     logging.getLogger(__package__).warning(text)
 
@@ -161,6 +183,7 @@ def _awaiting_collectives_first(original: Callable[[Any, int], None]) -> Callabl
         if number in loop._signal_handlers:
             loop.call_soon(_await_collectives)
         original(loop, number)
+        loop.call_soon(extension.load().end_detours_after, extension.load().detours_so_far())
 
     return handle_signal
 

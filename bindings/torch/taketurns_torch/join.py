@@ -146,9 +146,12 @@ def join(request: Any, options: Options) -> Any:
     offer = network.offer(interface, request.store, job.warn_once)
     if getattr(request, "enable_reconfigure", False):
         # Its peers may come from any launch, so its key cannot depend on one.
+        offer = network.reachable(offer, request.store)
         endpoint = _lone_endpoint(job.keys.derive(key_file, "reconfigurable"), offer, settings)
+        host = offer.hosts[0]
+        own = ",".join([network.with_port(host, endpoint.port), *network.other_addresses(endpoint, host)])
         return backend_in(
-            native.unconfigured(request.group_id, endpoint, rank, len(job_ranks), timeout, group_settings)
+            native.unconfigured(request.group_id, endpoint, rank, len(job_ranks), own, timeout, group_settings)
         )
     machine = socket.gethostname()
 

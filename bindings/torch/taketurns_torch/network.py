@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 
 from . import extension
 
+_BEYOND_THE_ROUTER = "198.51.100.1"  # It is reserved, so only the default route leads there.
 LOOPBACK = "127.0.0.1"
 
 
@@ -107,12 +108,17 @@ def offer_interface(interfaces: str, variable: str) -> Offer:
 
 def offer_toward_store(store: Any) -> Offer:
     """The ranks can all reach the store, so its network is the best guess. A file has none, so the host name serves."""
-    while hasattr(store, "underlying_store"):
-        store = store.underlying_store
+    store = _without_prefixes(store)
     connection = hasattr(store, "port") and _connection_to(getattr(store, "host", ""), store.port)
     near, far = connection or (address_toward(getattr(store, "host", None) or socket.gethostname()), None)
     siblings = [host for hosts in extension.load().addresses_by_interface().values() if near in hosts for host in hosts]
     return Offer([near, *sorted((host for host in siblings if host != near), key=kind_of)], store=far)
+
+
+def _without_prefixes(store: Any) -> Any:
+    while hasattr(store, "underlying_store"):
+        store = store.underlying_store
+    return store
 
 
 def _connection_to(host: str, port: int) -> tuple[str, str] | None:
@@ -167,6 +173,16 @@ def settle_address(own: Offer, offers: dict[int, Offer], other_machines: list[st
     ours = itertools.chain.from_iterable(extension.load().addresses_by_interface().values())
     proven: list[str] = [host for host in ours if _without_zone(host) in reached and kind_of(host) == kind]
     return proven[0] if proven else address_toward(_first_of(kind, next(iter(firm.values()))))
+
+
+def reachable(own: Offer, store: Any) -> Offer:
+    """For a rank that sees no other's offer. Debian gives a host's own name to loopback, which others cannot reach."""
+    name = getattr(_without_prefixes(store), "host", "localhost")
+    if own.named or not _is_loopback(own.hosts[0]) or name in ("localhost", LOOPBACK, "::1"):
+        return own
+    ours = itertools.chain.from_iterable(extension.load().addresses_by_interface().values())
+    hosts = [address_toward(_BEYOND_THE_ROUTER), *sorted(ours, key=kind_of)]
+    return next((Offer([host]) for host in hosts if not _is_loopback(host)), own)
 
 
 def interfaces_at(host: str, own: Offer) -> str:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import collections
 import functools
-import queue
+import os
 import sys
 import threading
 import time
@@ -14,9 +14,8 @@ from collections.abc import Callable
 from types import CodeType
 from typing import Any
 
-import torch
-
 from . import extension, held_signals, interrupts
+from .runner import Runner, is_in_an_action
 
 _Place = tuple[tuple[CodeType, int], ...]
 _SLICE = 0.05  # Seconds. A Ctrl-C that the kernel gives to another thread does not end a wait for a lock.
@@ -54,13 +53,23 @@ class RunningHook:
 class Turn:
     """One callback's place in a Sequence."""
 
-    def __init__(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...]) -> None:
+    def __init__(
+        self,
+        action: Callable[[], None],
+        works: tuple[weakref.ref[Any], ...],
+        is_due: Callable[[], bool],
+        runner: Runner,
+    ) -> None:
         self.action = action
+        self.runner = weakref.ref(runner)
+        self.trainer = _this_thread.trainer
+        self.is_due = is_due  # Whether its future is done.
         self._works = works
         self.may_communicate = threading.Event()
         self.is_cancelled = False
         self.until_ended = threading.Lock()
         self.until_ended.acquire()
+        _unfinished.add(self)
 
     @property
     def has_ended(self) -> bool:
@@ -76,8 +85,13 @@ class Turn:
             self.action()
         finally:
             native.call_before_collectives(None)
+            self.is_due = lambda: True
             del self.action  # These hold tensors, and may hold the model.
+            _unfinished.discard(self)
             self.until_ended.release()
+
+
+_unfinished: set[Turn] = set()
 
 
 class _Trainer:
@@ -86,6 +100,8 @@ class _Trainer:
     def __init__(self) -> None:
         self.sequences: weakref.WeakSet[Sequence] = weakref.WeakSet()  # Those to which it has added.
         self.ending: Sequence | None = None  # The one that it waits for at the end of backward().
+        # Another thread may end, and leave the next collective to the main one.
+        self.may_leave_turns = threading.current_thread() is threading.main_thread()
 
 
 class Sequence:
@@ -94,24 +110,31 @@ class Sequence:
     def __init__(self) -> None:
         self.turns: collections.deque[Turn] = collections.deque()  # Those that nobody has waited for.
         self.running_hook: RunningHook | None = None
+        self.results: list[Any] = []  # The futures that the hook has returned in this pass.
         self._trainer = _Trainer()
         self._groups: frozenset[str] = frozenset()  # Those that the callbacks have used.
         self._own_groups: set[str] = set()  # Nothing else had used these, so nothing can race with them.
         self._places_of_waits: set[_Place] = set()
         self._patience_with_other_models = _STALLED_SLICES
 
-    @functools.cached_property
-    def _queue(self) -> queue.SimpleQueue[Callable[[], None] | None]:
-        turns: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
-        threading.Thread(target=_serve, args=(turns,), name="taketurns-hooks", daemon=True).start()
-        weakref.finalize(self, turns.put, None).atexit = False
-        return turns
+    @property
+    def has_communicated(self) -> bool:
+        return bool(self._groups)
 
-    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = ()) -> Turn:
+    @functools.cached_property
+    def _runner(self) -> Runner:
+        return Runner()
+
+    def add(
+        self,
+        action: Callable[[], None],
+        works: tuple[weakref.ref[Any], ...] = (),
+        is_due: Callable[[], bool] = lambda: True,
+    ) -> Turn:
         self._trainer = _this_thread.trainer
         self._trainer.sequences.add(self)
-        self.turns.append(turn := Turn(action, works))
-        self._queue.put(functools.partial(turn.run, self._await_permission))
+        self.turns.append(turn := Turn(action, works, is_due, self._runner))
+        self._runner.add(functools.partial(turn.run, self._await_permission), is_due)
         return turn
 
     def finish(self, is_needed: Callable[[Turn], bool] = lambda _: True) -> None:
@@ -120,16 +143,35 @@ class Sequence:
         if not (due := [self.turns.popleft() for _ in range(count)]):
             return
         with held_signals.hold():
+            _await_left_turn()
             for turn in due:
                 turn.may_communicate.set()
-            _await_end(due[-1])
+            for turn in due:
+                _await_end(turn)
 
     def end_pass(self) -> None:
         try:
             self._trainer.ending = self
-            self.finish()
+            may_leave = self._trainer.may_leave_turns and len(self._trainer.sequences) == 1
+            self._finish_for_results() if may_leave else self.finish()
         finally:
+            self.results.clear()
             self._trainer.ending = None
+
+    def _finish_for_results(self) -> None:
+        """Leaves the turns of a collective that the hook has left running, if DDP does not need them."""
+        if _this_thread.left not in self.turns:  # Another model's.
+            _await_left_turn()
+        for turn in self.turns:
+            turn.may_communicate.set()
+
+        def may_leave() -> bool:
+            return not self.turns[0].is_due() and all(result.done() for result in self.results)
+
+        while self.turns and _await_end(self.turns[0], may_leave):
+            self.turns.popleft()
+        if self.turns:
+            _leave(self.turns[-1], self)
 
     def _await_permission(self, turn: Turn, group: str) -> None:
         """A wrong guess here cannot mix data up, since the collectives have labels."""
@@ -146,6 +188,7 @@ class Sequence:
                 turn.may_communicate.set()
         if turn.is_cancelled:
             raise RuntimeError("taketurns: backward() has raised, so its callbacks start no collectives")
+        self._runner.await_earlier_actions()
 
     def _step(self) -> float:
         return _SHORT_SLICE if self._places_of_waits or not self._patience_with_other_models else _SLICE
@@ -170,31 +213,73 @@ class Sequence:
 class _ThreadState(threading.local):
     def __init__(self) -> None:
         self.trainer = _Trainer()
-        self.runs_turns = False
+        self.left: Turn | None = None  # The last turn that a backward pass has not waited for.
 
 
 _this_thread = _ThreadState()
 
 
-def _await_end(turn: Turn) -> None:
+def _await_end(turn: Turn, may_leave: Callable[[], bool] | None = None) -> bool:
+    """Returns whether it has ended."""
     try:
-        while not turn.until_ended.acquire(timeout=_SLICE):
-            pass
+        while not turn.has_ended and not (may_leave and may_leave()):
+            if turn.until_ended.acquire(timeout=_SHORT_SLICE * 5 if may_leave else _SLICE):
+                turn.until_ended.release()
+            elif runner := turn.runner():
+                runner.pass_a_slow_action()
     except KeyboardInterrupt:
         interrupts.abort_busy_groups()
         raise
+    return turn.has_ended
 
 
-def _serve(turns: queue.SimpleQueue[Callable[[], None] | None]) -> None:
-    torch.set_grad_enabled(False)  # As in a hook.
-    _this_thread.runs_turns = True
-    while run := turns.get():
-        run()
-        del run  # It holds the sequence, whose end stops this thread.
+def _leave(turn: Turn, sequence: Sequence) -> None:
+    """Whatever would race with it waits instead: this thread's next collective, other turns, and signal handlers."""
+    _this_thread.left = turn
+    extension.load().call_before_collectives(functools.partial(_precede, turn, weakref.ref(sequence)))
+    held_signals.hold_until(lambda: turn.has_ended)
 
 
-def is_in_a_turn() -> bool:
-    return _this_thread.runs_turns
+def _precede(turn: Turn, sequence: weakref.ref[Sequence], group: str) -> None:
+    """The caller may hold a lock that the callback needs. One that has never communicated is then passed."""
+    last_undue = time.monotonic()
+
+    def is_stuck() -> bool:
+        nonlocal last_undue
+        if not turn.is_due() or not (owner := sequence()) or owner.has_communicated:
+            last_undue = time.monotonic()
+        return time.monotonic() - last_undue > _STALLED_SLICES * _SLICE
+
+    with held_signals.hold():
+        if _await_end(turn, is_stuck if group else None):
+            _forget_left_turn()
+        else:
+            _this_thread.trainer.may_leave_turns = False
+            extension.load().call_before_collectives(lambda group: None if group else _await_left_turn())
+
+
+def _await_left_turn() -> None:
+    if _this_thread.left is not None:
+        _await_end(_this_thread.left)
+        _forget_left_turn()
+
+
+def _forget_left_turn() -> None:
+    if _this_thread.left is not None:
+        _this_thread.left = None
+        extension.load().call_before_collectives(None)
+
+
+def others_that_follow(work: Any) -> list[Turn]:
+    """The unfinished turns of another thread's hooks that follow this work."""
+    turns = [] if is_in_an_action() else list(_unfinished)
+    return [turn for turn in turns if turn.follows(work) and turn.trainer is not _this_thread.trainer]
+
+
+def await_others(work: Any) -> None:
+    """It lets none communicate, since this thread's waits have another place on each rank."""
+    for turn in others_that_follow(work):
+        _await_end(turn)
 
 
 def finish(is_needed: Callable[[Turn], bool]) -> None:
@@ -209,3 +294,7 @@ def cancel_all() -> None:
         for turn in sequence.turns:
             turn.is_cancelled |= not turn.may_communicate.is_set()
             turn.may_communicate.set()
+
+
+os.register_at_fork(after_in_child=_forget_left_turn)
+os.register_at_fork(after_in_child=_unfinished.clear)

@@ -1,5 +1,6 @@
 """The callbacks of DDP's hooks neither race with the backward pass nor hold it up."""
 
+import concurrent.futures
 import contextlib
 import faulthandler
 import signal
@@ -13,6 +14,7 @@ import ranks
 import torch
 import torch.distributed as dist
 from ranks import hear, tell
+from taketurns_torch import elastic, held_signals, runner
 from test_callbacks import start, summed
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
 
@@ -143,6 +145,129 @@ def train_unevenly(options):
 @pytest.mark.parametrize("options", [{}, {"find_unused_parameters": True}, {"static_graph": True}], ids=str)
 def test_callbacks_may_communicate_where_hooks_run_outside_the_backward_pass(options):
     ranks.run(train_unevenly, 2, options)
+
+
+def train_a_static_graph_of_two_types():
+    start()
+    signal.alarm(120)
+    layers = torch.nn.Sequential(torch.nn.Linear(96, 96), torch.nn.Linear(96, 96).double())
+    layers[0].register_forward_hook(lambda _, __, output: output.double())
+    model = torch.nn.parallel.DistributedDataParallel(layers, static_graph=True)
+    model.register_comm_hook(None, lambda _, bucket: default_hooks.allreduce_hook(None, bucket).then(clip))
+
+    def clip(future):
+        dist.all_reduce(norm := future.value().norm())
+        return future.value() / norm
+
+    for _ in range(3):
+        backward(model)
+        check_gradients(model)
+
+
+def test_callbacks_may_communicate_in_a_static_graph_with_several_buckets():
+    ranks.run(train_a_static_graph_of_two_types, 2)
+
+
+def convert_on_a_worker(polls):
+    start()
+    worker = concurrent.futures.ThreadPoolExecutor(1)
+
+    def hook(_, bucket):
+        def convert():
+            list(iter(work.is_completed, True)) if polls else work.wait()
+            result.set_result(total.clone())
+
+        work, result = dist.all_reduce(total := bucket.buffer().fill_(1), async_op=True), torch.futures.Future()
+        work.get_future().then(lambda _: (time.sleep(0.1), total.div_(2)))
+        worker.submit(convert)
+        return result
+
+    backward(model := model_with(hook))
+    assert all(parameter.grad.unique() == 1 for parameter in model.parameters())
+
+
+@pytest.mark.parametrize("polls", [False, True])
+def test_another_threads_wait_outlasts_a_hooks_callback(polls):
+    ranks.run(convert_on_a_worker, 2, polls)
+
+
+def prepare_on_a_worker():
+    """Rank 0's first future is done before the attachment, and no other is."""
+    rank, worker = start(), concurrent.futures.ThreadPoolExecutor(1)
+
+    def hook(_, bucket):
+        def add_up(_):
+            dist.all_reduce(bucket.buffer())
+            return bucket.buffer()
+
+        prepared = torch.futures.Future()
+        if rank == 0 and bucket.index() == 0:
+            worker.submit(prepared.set_result, None).result()
+            return prepared.then(add_up)
+        result = prepared.then(add_up)
+        worker.submit(prepared.set_result, None).result()
+        return result
+
+    model = model_with(hook, find_unused_parameters=True)
+    for _ in range(3):
+        backward(model)
+        check_gradients(model)
+
+
+def test_a_callback_keeps_its_place_if_a_worker_has_completed_its_future_early():
+    ranks.run(prepare_on_a_worker, 2)
+
+
+def clip_by_all_buckets(way):
+    start()
+    signal.alarm(200)
+    runner._PATIENCE = 1
+
+    def hook(_, bucket):
+        def clip(_):
+            squares.append(gradients.square().sum())
+            if is_last:
+                if way == "shared norm":
+                    dist.all_reduce(torch.ones(1))
+                known.set()
+                norm.set_result(None)
+            known.wait() if way == "event" else norm.wait()
+            return gradients.div_(sum(sorted(squares)))
+
+        gradients, is_last = bucket.buffer(), bucket.is_last()
+        return dist.all_reduce(gradients, async_op=True).get_future().then(clip).then(lambda done: done.value())
+
+    model = model_with(hook, find_unused_parameters=True)
+    for _ in range(3):
+        squares, norm, known = [], torch.futures.Future(), threading.Event()
+        backward(model)
+        check_gradients(model)
+    assert len(squares) > 2
+
+
+@pytest.mark.parametrize("way", ["future", "event", "shared norm"])
+def test_a_callback_may_wait_for_that_of_a_later_bucket(way):
+    ranks.run(clip_by_all_buckets, 2, way)
+
+
+def communicate_after_making_way():
+    """Rank 1's first callback is slow, and its later ones begin meanwhile."""
+    rank = start()
+
+    def hook(_, bucket):
+        def clip(future):
+            time.sleep(2 if rank == 1 and is_first else 0)
+            return clipping(None)(future)
+
+        is_first = bucket.index() == 0
+        return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(clip)
+
+    backward(model := model_with(hook, find_unused_parameters=True))
+    check_gradients(model)
+
+
+def test_callbacks_that_pass_a_slow_one_still_communicate_after_it():
+    ranks.run(communicate_after_making_way, 2)
 
 
 def wait_for_an_event():
@@ -388,6 +513,50 @@ def leave_a_sum_running():
     assert all(future.wait() == 1 for future in futures)
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
 def test_backward_does_not_wait_for_a_sum_that_the_hook_has_left_running():
     ranks.run(leave_a_sum_running, 2)
+
+
+def finish_a_callback_that_was_left(then):
+    """Rank 1 starts the side sum only once rank 0's backward() has returned."""
+    rank, side, events, lock = start(), dist.new_group(), [], threading.RLock()
+    held_signals._MAX_STALL = ranks.PATIENCE
+    signal.alarm(120)
+
+    def report(_):
+        with lock:
+            time.sleep(0.5)
+            if then != "lock":
+                assert summed(1).wait()[0] == 2
+            events.append("callback")
+            print("reported", flush=True)
+
+    def hook(_, bucket):
+        result = default_hooks.allreduce_hook(None, bucket)
+        if rank == 1:
+            hear("returned")
+        summed(1, side).then(report)
+        return result
+
+    def sum_under_the_lock():
+        summed(100).wait()
+        lock.release()
+        dist.destroy_process_group()
+
+    signal.signal(signal.SIGUSR1, lambda *_: events.append("handler"))
+    model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(96, 1))
+    model.register_comm_hook(None, hook)
+    backward(model)
+    if then == "lock":
+        lock.acquire()
+    tell("returned")
+    ways = {"sum": lambda: summed(100).wait(), "signal": lambda: signal.raise_signal(signal.SIGUSR1)}
+    ways |= {"destroy": dist.destroy_process_group, "change": elastic.shrink, "lock": sum_under_the_lock}
+    if then != "exit":
+        ways[then]()
+        assert events[0] == "callback"
+
+
+@pytest.mark.parametrize("then", ["sum", "signal", "destroy", "change", "exit", "lock"])
+def test_nothing_overtakes_the_callback_of_a_sum_that_was_left_running(then):
+    assert all("reported" in output for output in ranks.run(finish_a_callback_that_was_left, 2, then))

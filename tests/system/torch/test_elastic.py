@@ -84,6 +84,22 @@ def test_a_healthy_rank_is_excluded_and_joins_again():
     ranks.run(leave_and_return, 3)
 
 
+def join_with_a_prefixed_store():
+    rank = int(os.environ["RANK"])
+    store = dist.PrefixStore("job", dist.TCPStore("127.0.0.1", int(os.environ["MASTER_PORT"]), is_master=rank == 0))
+    if rank == 0:
+        dist.init_process_group("taketurns", store=store, rank=0, world_size=1)
+        store.set("address", elastic.address())
+        elastic.grow()
+    else:
+        elastic.join(store.get("address").decode(), store=store)
+    dist.barrier(dist.new_group(timeout=timedelta(seconds=60)))
+
+
+def test_a_newcomer_may_pass_the_jobs_prefixed_store():
+    ranks.run(join_with_a_prefixed_store, 2)
+
+
 def shrink_a_grid():
     dist.init_process_group("taketurns")
     groups = [dist.new_subgroups_by_enumeration(lines)[0] for lines in ([[0, 2], [1, 3]], [[0, 1], [2, 3]])]
@@ -209,6 +225,25 @@ def test_only_one_side_can_reconfigure_until_both_meet_again():
     ranks.run(reconfigure_on_both_sides, 5)
 
 
+def reconfigure_beside_a_seasoned_spare():
+    rank, _, goes_on = start_reconfigurable(4)
+    dist.barrier(dist.new_group())
+    for uuid in (101, 102, 103):
+        assert rank < 3 or goes_on(uuid, [3])
+    assert rank == 3 or goes_on(1, [0, 1, 2])
+    assert rank > 1 or goes_on(2, [0, 1])
+    if rank == 0:
+        ranks.tell("gone on")
+    ranks.hear("gone on")
+    assert rank < 2 or not goes_on(3, [2, 3])
+    assert goes_on(4, [0, 1, 2, 3])
+
+
+@needs("_reconfigure")
+def test_a_spares_own_history_gives_an_excluded_rank_no_quorum():
+    ranks.run(reconfigure_beside_a_seasoned_spare, 4)
+
+
 def reconfigure_in_halves():
     rank, _, goes_on = start_reconfigurable(4)
     assert goes_on(1, [0, 1, 2, 3])
@@ -221,6 +256,30 @@ def reconfigure_in_halves():
 @needs("_reconfigure")
 def test_two_coordinators_cannot_reconfigure_both_halves():
     ranks.run(reconfigure_in_halves, 4)
+
+
+def reconfigure_after_a_late_survivor(late):
+    rank, store, goes_on = start_reconfigurable(3)
+    handles = [store.get(f"handle {each}").decode() for each in range(2)]
+    assert goes_on(1, [0, 1, 2])
+    if rank == 2:
+        ranks.hear("configured")
+        os.kill(os.getpid(), signal.SIGKILL)
+    ranks.tell("configured")
+    with pytest.raises(RuntimeError):
+        dist.barrier()
+    if rank == late:
+        ranks.hear("tried")
+    with pytest.raises(RuntimeError):
+        dist._reconfigure(2, handles, timeout=timedelta(seconds=4)).wait()
+    ranks.tell("tried")
+    assert goes_on(3, [0, 1])
+
+
+@needs("_reconfigure")
+@pytest.mark.parametrize("late", [0, 1])
+def test_reconfiguring_may_be_tried_again_after_a_survivor_was_late(late):
+    ranks.run(reconfigure_after_a_late_survivor, 3, late, ends_badly=[2])
 
 
 def lose_the_weights():

@@ -126,10 +126,50 @@ def receive_during_a_handler(then):
     dist.barrier()
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
 @pytest.mark.parametrize("then", ["waits", "waits within", "watches the tensor"])
 def test_a_posted_receive_leaves_its_tensor_alone_during_a_handler(then):
     ranks.run(receive_during_a_handler, 2, then)
+
+
+def receive_in_order_across_handlers(asks_within):
+    """Rank 1's messages come before, in and after handlers. The first two of each three go to one tensor."""
+    held_signals._MAX_STALL = ranks.PATIENCE
+    rank, _ = start()
+    if rank == 1:
+        for step in range(100):
+            time.sleep(0.001 * (step % 7))
+            for work in [dist.isend(torch.full([1 + step % 3 * 200_000], value), 0) for value in (-1, step, step)]:
+                work.wait()
+        return dist.barrier()
+    torn, tensors, works = [], [], []
+
+    def save(*_):
+        before = [tensor.clone() for tensor in tensors]
+        time.sleep(0.003)
+        torn.extend(step for old, new in zip(before, tensors, strict=True) if not old.equal(new))
+        if asks_within and len(works) == 3:
+            works[1].wait()
+
+    signal.signal(signal.SIGALRM, save)
+    for step in range(100):
+        slot, works, tensors = torch.empty(0, dtype=torch.long), [], [torch.full([1 + step % 3 * 200_000], -2)] * 2
+        tensors[1] = tensors[1].clone()
+        signal.setitimer(signal.ITIMER_REAL, 0.0002 * (1 + step % 11))
+        for tensor in (tensors[0], *tensors):
+            slot.data = tensor
+            works.append(dist.irecv(slot, 1))
+        for work in reversed(works):
+            while not work.is_completed():
+                time.sleep(0.0001)
+        assert torch.cat(tensors).unique().tolist() == [step]
+        signal.setitimer(signal.ITIMER_REAL, 0)
+    assert not torn
+    dist.barrier()
+
+
+@pytest.mark.parametrize("asks_within", [False, True])
+def test_receives_keep_their_order_and_memory_across_handlers(asks_within):
+    ranks.run(receive_in_order_across_handlers, 2, asks_within)
 
 
 def fork_from_a_thread_during_a_hold():

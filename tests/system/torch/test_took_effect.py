@@ -164,17 +164,17 @@ class Unreadable:
 
 def raise_without_a_fault():
     dist.init_process_group("taketurns")
-    for refused in (
-        lambda: dist.all_reduce(torch.ones(1).expand(2)),
-        lambda: dist.all_reduce(torch.ones(1), dist.ReduceOp.BAND),
-        lambda: dist.all_gather_object([None, None], threading.Lock()),
-        lambda: dist.all_reduce(None),
-        lambda: dist.all_gather([torch.ones(1)] * 2, torch.ones(1).long(), dist.group.WORLD),
-        lambda: dist.broadcast(torch.ones(1), source=0),
-        lambda: dist.gather_object(),
+    for kind, refused in (
+        (RuntimeError, lambda: dist.all_reduce(torch.ones(1).expand(2))),
+        (RuntimeError, lambda: dist.all_reduce(torch.ones(1), dist.ReduceOp.BAND)),
+        (TypeError, lambda: dist.all_gather_object([None, None], threading.Lock())),
+        (TypeError, lambda: dist.all_reduce(None)),
+        (ValueError, lambda: dist.all_gather([torch.ones(1)] * 2, torch.ones(1).long(), dist.group.WORLD)),
+        (TypeError, lambda: dist.broadcast(torch.ones(1), source=0)),
+        (TypeError, lambda: dist.gather_object()),
     ):
         dist.barrier()
-        with pytest.raises((RuntimeError, TypeError, ValueError)):
+        with pytest.raises(kind):
             refused()
         elastic.shrink()
         assert not elastic.generation().last_call_took_effect

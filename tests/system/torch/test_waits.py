@@ -15,7 +15,7 @@ import ranks
 import torch
 import torch.distributed as dist
 from ranks import hear, tell
-from taketurns_torch import elastic
+from taketurns_torch import elastic, gloo_groups
 
 NEVER = timedelta(hours=1)
 SOON = timedelta(seconds=3)
@@ -122,17 +122,113 @@ def start():
     return dist.get_rank()
 
 
-def change_without_a_fault_beside_gloo():
+def change_without_a_fault_beside_gloo(has_posted):
     rank, gloo = start(), dist.new_group(backend="gloo")
+    dist.barrier(gloo)
+    if has_posted:
+        (dist.irecv if rank else dist.isend)(torch.ones(1), 1 - rank, gloo).wait()
     if rank == 1:
         with pytest.raises(RuntimeError, match="by peer"):
-            dist.irecv(torch.ones(1), 0, gloo).wait(2 * SOON)
+            dist.irecv(torch.ones(1), 0, gloo).wait(2 * SOON if has_posted else NEVER)
     elastic.shrink()
 
 
+def test_a_change_without_a_fault_ends_a_wait_in_an_idle_gloo_subgroup():
+    ranks.run(change_without_a_fault_beside_gloo, 2, False)
+
+
 @pytest.mark.xfail(strict=True, reason="a known issue")
-def test_a_change_without_a_fault_ends_a_wait_in_a_gloo_subgroup():
-    ranks.run(change_without_a_fault_beside_gloo, 2)
+def test_a_change_without_a_fault_ends_a_wait_in_a_gloo_subgroup_after_posted_messages():
+    ranks.run(change_without_a_fault_beside_gloo, 2, True)
+
+
+def change_beside_others_gloo_messages():
+    rank, gloo = start(), dist.new_group(backend="gloo")
+    dist.send(torch.ones(1), 1, gloo) if rank == 0 else rank == 1 and dist.recv(torch.ones(1), 0, gloo)
+    if rank == 1:
+        with pytest.raises(RuntimeError):
+            dist.recv(torch.ones(1), 0, gloo)
+        dist.send(torch.ones(1), 2, gloo)
+    if rank == 2:
+        dist.recv(torch.ones(1), 1, gloo)
+    assert elastic.shrink().size() == 3
+
+
+def test_a_change_without_a_fault_spares_the_others_messages_in_a_gloo_subgroup():
+    ranks.run(change_beside_others_gloo_messages, 3)
+
+
+def make_a_gloo_group_long_after_a_pause():
+    gloo_groups._TIME_TO_RETURN = 0
+    rank, store = start(), dist.distributed_c10d._get_default_store()
+    store.set(f"process {rank}", str(os.getpid()))
+    dist.barrier()
+    if rank == 1:
+        os.kill(os.getpid(), signal.SIGSTOP)
+    with pytest.raises(RuntimeError):
+        dist.barrier()
+    os.kill(int(store.get("process 1")), signal.SIGCONT) if rank == 0 else time.sleep(3)
+    dist.barrier(dist.new_group(backend="gloo"))
+
+
+def test_a_rank_that_was_paused_may_come_late_to_a_gloo_group():
+    ranks.run(make_a_gloo_group_long_after_a_pause, 2, TAKETURNS_SILENCE="8s")
+
+
+def answer_during_a_change(server, serves_too):
+    """Rank 0 asks for the change at once. The others make their requests seconds later, and one waits in vain."""
+    rank, requests = start(), dist.new_group()
+
+    def listen():
+        dist.irecv(value := torch.zeros(2), group=requests).get_future().then(lambda done: answer(done.value(), value))
+
+    def answer(_, value):
+        time.sleep(1)
+        listen()
+        dist.send(value + 1, int(value[0]))
+
+    def serve():
+        with contextlib.suppress(RuntimeError):
+            while work := dist.irecv(value := torch.zeros(2), group=requests):
+                is_listening.set()
+                work.wait()
+                dist.send(value + 1, int(value[0]))
+
+    if rank == 0 or serves_too:
+        is_listening = threading.Event()
+        listen() if server == "callback" else (threading.Thread(target=serve, daemon=True).start(), is_listening.wait())
+    if rank > 0:
+        hear("asking")
+        for _ in range(2):
+            time.sleep(2 * rank)
+            dist.send(torch.tensor([rank, 5.0]), 0, requests)
+            dist.recv(reply := torch.zeros(2), 0)
+            assert reply[1] == 6
+    if rank == 2 and not serves_too:
+        with pytest.raises(RuntimeError, match="shrinks or grows|shrink or grow"):
+            dist.barrier(requests)
+    tell("asking")
+    assert elastic.shrink().size() == 3
+    dist.barrier()
+
+
+@pytest.mark.parametrize("serves_too", [False, True])
+@pytest.mark.parametrize("server", ["callback", "thread"])
+def test_a_rank_that_waits_for_a_change_still_answers_requests(server, serves_too):
+    ranks.run(answer_during_a_change, 3, server, serves_too, TAKETURNS_SILENCE="1000s")
+
+
+def wait_in_vain_for_a_listener():
+    if start() == 0:
+        dist.irecv(torch.ones(1), 1, tag=1).get_future().then(lambda _: None)
+    else:
+        with pytest.raises(RuntimeError, match="rank 0 is waiting to shrink or grow"):
+            dist.recv(torch.ones(1), 0)
+    assert elastic.shrink().size() == 2
+
+
+def test_a_change_ends_the_wait_for_a_rank_that_listens():
+    ranks.run(wait_in_vain_for_a_listener, 2, TAKETURNS_SILENCE="1000s")
 
 
 def give_a_new_group_up(impatient):
@@ -246,3 +342,19 @@ def go_on_in_a_subgroup():
 
 def test_a_wait_in_a_subgroup_outlasts_a_death_outside_it():
     ranks.run(go_on_in_a_subgroup, 3, ends_badly=[2])
+
+
+def poll_a_batch():
+    rank = start()
+    dist.barrier()
+    if rank == 0:
+        os.kill(os.getpid(), signal.SIGKILL)
+    (work,) = dist.batch_isend_irecv([dist.P2POp(dist.irecv, torch.ones(1), each) for each in (3 - rank, 0)])
+    while not work.is_completed():
+        time.sleep(0.01)
+    with pytest.raises(RuntimeError, match="rank 0"):
+        work.wait()
+
+
+def test_polling_a_batch_shows_a_death_behind_a_pending_message():
+    ranks.run(poll_a_batch, 3, ends_badly=[0])

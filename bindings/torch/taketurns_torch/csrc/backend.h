@@ -27,8 +27,9 @@ class Backend final : public c10d::Backend {
   static c10::intrusive_ptr<Backend> await(NextGroup next, std::shared_ptr<GroupEndpoint> endpoint);
   const std::string& id() const { return group_->id(); }
 #ifdef C10D_BACKEND_HAS_RECONFIGURE
-  /// Refuses all calls until reconfigure(), and meanwhile reports this rank and size.
-  void await_reconfiguring(int rank, int size);
+  /// Refuses all calls until reconfigure(), and meanwhile reports this rank and size. Its handle will list the
+  /// `addresses`, which have commas between them.
+  void await_reconfiguring(int rank, int size, std::string addresses);
   bool supportsReconfigure() const override { return true; }
   c10d::ReconfigureHandle get_reconfigure_handle() const override;
   /// No other thread may use the backend meanwhile.
@@ -109,6 +110,7 @@ class Backend final : public c10d::Backend {
 
   std::shared_ptr<SharedGroup> group_;
   std::shared_ptr<GroupEndpoint> reconfigurable_endpoint_;  // Its handle names it, so it outlives the groups.
+  std::string reconfigurable_addresses_;
   Configurations configurations_;
   c10::intrusive_ptr<Options> options_;
   std::atomic<uint64_t> collectives_ = 0;

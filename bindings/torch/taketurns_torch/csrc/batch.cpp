@@ -15,8 +15,11 @@ bool Batch::wait(std::chrono::milliseconds timeout) {
 
 bool Batch::isCompleted() {
   // A work that says so takes its outcome as seen, which holds only if all are complete.
-  return std::ranges::all_of(works_, [](const auto& work) { return work->task().is_finished(); }) &&
-         std::ranges::all_of(works_, [](const auto& work) { return work->isCompleted(); });
+  if (std::ranges::all_of(works_, [](const auto& work) { return work->task().is_finished(); }))
+    return std::ranges::all_of(works_, [](const auto& work) { return work->isCompleted(); });
+  // The program cannot see a message's failure behind the pending ones, so that must end those.
+  for (const auto& work : works_) work->task().note_wait();
+  return false;
 }
 
 std::exception_ptr Batch::exception() const {

@@ -259,6 +259,16 @@ bool Buffers::must_follow(const Buffers& earlier) const {
   return false;
 }
 
+bool Buffers::may_overlap(const Footprint& footprint) const {
+  return std::ranges::any_of(uses_, [&](const Use& use) { return use.footprint.may_overlap(footprint); });
+}
+
+Output Buffers::target_in_place() const {
+  if (targets_.empty()) return {};
+  const auto [start, end] = *targets_.begin();
+  return {const_cast<std::byte*>(start), const_cast<std::byte*>(end)};
+}
+
 void Buffers::copy_in() const {
   for (const Use& use : uses_) {
     if (!use.staging.defined() || (use.access != Access::read && use.access != Access::update)) continue;

@@ -50,6 +50,10 @@ class Buffers {
   /// Whether these buffers share memory with `earlier` in a way that the Group does not order: one of the two writes
   /// it, and one reaches it through a staging tensor.
   bool must_follow(const Buffers& earlier) const;
+  bool may_overlap(const Footprint& footprint) const;
+  /// These two are for a call with one output. The first is empty if that is staged.
+  Output target_in_place() const;
+  const Footprint& first_footprint() const { return uses_.front().footprint; }
   /// Fills the staging tensors from the caller's tensors.
   void copy_in() const;
   /// Moves the results from the copies to the caller's tensors.

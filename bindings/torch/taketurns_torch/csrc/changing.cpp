@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "leaving.h"
+#include "serving.h"
 #include "task.h"
 
 namespace taketurns::pytorch {
@@ -15,17 +16,6 @@ constexpr Duration kFaultCheck = std::chrono::milliseconds(50);
 constexpr Duration kGraceAfterFault = std::chrono::seconds(2);
 
 Duration time_since(Time start) { return std::chrono::steady_clock::now() - start; }
-
-bool is_broken(const SharedGroup& group) { return group.has_failed() || group.has_deaths(); }
-
-std::shared_ptr<Task> task_with_due_callbacks(const Groups& groups) {
-  for (const auto& group : groups) {
-    for (const auto& task : group->unfinished()) {
-      if (task->has_future() && (task->is_collective() || task->has_ended()) && !task->is_finished()) return task;
-    }
-  }
-  return nullptr;
-}
 
 bool has_only_survivors(const SharedGroup& subgroup, const std::vector<int>& survivors) {
   const std::vector<int> ranks = subgroup.options().job_ranks;
@@ -44,14 +34,16 @@ NextGroup agree_on(const Change& change, SharedGroup& group) {
   const bool follows_a_fault = !change.options.excluded.empty() || is_handling_exception();
   const Time start = std::chrono::steady_clock::now();
   follow_interrupts();
-  while (const std::shared_ptr<Task> task = task_with_due_callbacks(ending)) {
+  if (!follows_a_fault && !group.is_broken()) before_a_collective({});
+  while (const std::shared_ptr<Task> task = SharedGroup::task_with_due_callbacks(ending)) {
     // The others go on without a rank that takes their whole timeout to ask.
-    if (time_since(start) > (follows_a_fault || is_broken(group) ? kGraceAfterFault : group.timeout() / 2)) break;
+    if (time_since(start) > (follows_a_fault || group.is_broken() ? kGraceAfterFault : group.timeout() / 2)) break;
     task->await_finished(kFaultCheck);
     raise_ctrl_c();
   }
+  if (!follows_a_fault && !group.is_broken()) serve_last_requests(ending, group.timeout() / 2 - time_since(start));
 
-  bool has_broken = is_broken(group);
+  bool has_broken = group.is_broken();
   std::optional<NextGroup> next;
   try {
     group.call({}, [&](Group& changing) { next = changing.begin_change(change.options); });

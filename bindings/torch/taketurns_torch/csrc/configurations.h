@@ -9,7 +9,7 @@ namespace taketurns::pytorch {
 /// it has failed to enter at the last moment.
 ///
 /// A new list may leave out a member of such a group only if that group votes for it, as in a shrink. A rank that has
-/// lost the vote can still enter a list beside ranks that have come further, or beside all of its old group.
+/// lost the vote can still enter a list beside ranks that have come further from there, or beside all of its old group.
 class Configurations {
  public:
   using Handles = std::vector<std::string>;
@@ -19,15 +19,28 @@ class Configurations {
   void close();
 
  private:
+  /// A list continues the history of most of its ranks. Versions of different histories say nothing of each other.
+  struct Place {
+    uint64_t history = 0;  // Zero before the first list.
+    int64_t version = 0;   // Each list that is entered has a higher one than all of its ranks had.
+  };
+  struct Standing {
+    Place place;
+    int64_t lacks_quorum;
+  };
   struct Configuration {
     Handles handles;
+    Place place;
     std::shared_ptr<SharedGroup> group;  // Null once this rank has lost a vote in it.
   };
 
   static bool consents(Configuration& last, const Handles& handles, Duration timeout);
+  Standing standing(bool lacks_quorum) const;
+  /// Throws if some rank lacks a quorum, and no other has come further in its history.
+  static Place next_place(const std::vector<Standing>& ranks, const std::string& name);
 
   std::vector<Configuration> possible_;
-  int64_t version_ = 0;  // Each list that is entered has a higher one than all of its ranks had.
+  Place entered_;
 };
 
 }  // namespace taketurns::pytorch

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "backend.h"
+#include "host.h"
 #include "leaving.h"
 
 namespace taketurns::pytorch {
@@ -34,9 +35,10 @@ c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const Change& cha
 
 #ifdef C10D_BACKEND_HAS_RECONFIGURE
 
-void Backend::await_reconfiguring(int rank, int size) {
+void Backend::await_reconfiguring(int rank, int size, std::string addresses) {
   group_->abort("it takes no calls before reconfigure()");
   reconfigurable_endpoint_ = group_->endpoint();
+  reconfigurable_addresses_ = std::move(addresses);
   rank_ = rank;
   size_ = size;
 }
@@ -46,7 +48,7 @@ c10d::ReconfigureHandle Backend::get_reconfigure_handle() const {
   static const auto kOwnNumber = std::random_device()();
   TORCH_CHECK_WITH(DistBackendError, reconfigurable_endpoint_,
                    "taketurns: the process group has been destroyed, or was made without enable_reconfigure");
-  return c10::str(to_string(reconfigurable_endpoint_->address()), '/', kOwnNumber);
+  return c10::str(reconfigurable_addresses_, '/', kOwnNumber);
 }
 
 Backend::Result Backend::reconfigure(const c10d::ReconfigureOptions& request) {
@@ -70,7 +72,7 @@ Backend::Result Backend::reconfigure(const c10d::ReconfigureOptions& request) {
   options.job_ranks.clear();
   options.members.clear();
   for (const std::string& handle : handles)
-    options.members.push_back(Address::resolve(handle.substr(0, handle.find('/'))));
+    options.members.push_back(introduced(*reconfigurable_endpoint_, handle.substr(0, handle.find('/'))));
 
   const Duration timeout = group_->timeout();
   group_->abort("it is being reconfigured");

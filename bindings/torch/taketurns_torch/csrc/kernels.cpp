@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <span>
 
+#include "gloo_calls.h"
 #include "shared_group.h"
 
 namespace taketurns::pytorch {
@@ -49,7 +50,20 @@ void dispatch_lazy_views(const c10::OperatorHandle& operation, c10::DispatchKeyS
   operation.redispatchBoxed(keys & c10::DispatchKeySet(c10::DispatchKeySet::FULL_AFTER, Key), stack);
 }
 
-void dispatch_noting_failure(const c10::OperatorHandle& operation, c10::DispatchKeySet keys, torch::jit::Stack* stack) {
+bool is_message(const c10::FunctionSchema& schema) {
+  return schema.name() == "c10d::send" || schema.name().starts_with("c10d::recv");
+}
+
+/// A call's work is its last result.
+void note_if_gloos(c10d::ProcessGroup& group, const c10::FunctionSchema& schema, const torch::jit::Stack& results) {
+  if (group.getBackend(c10::DeviceType::CPU)->getBackendName() != "gloo") return;
+  if (schema.returns().empty() || !results.back().isCustomClass()) return;
+  const auto work = results.back().toCustomClass<c10d::Work>();
+  if (!work || (!is_message(schema) && follow_gloo_collective(group.getGroupName(), *work))) return;
+  if (!is_in_blocking_call()) note_posted_gloo_call(group.getGroupName());
+}
+
+void dispatch_and_note(const c10::OperatorHandle& operation, c10::DispatchKeySet keys, torch::jit::Stack* stack) {
   c10::intrusive_ptr<c10d::ProcessGroup> group;
   for (const c10::IValue& argument : std::span(*stack).last(operation.schema().arguments().size())) {
     if (!group) group = as_cpu_group(argument);
@@ -59,11 +73,14 @@ void dispatch_noting_failure(const c10::OperatorHandle& operation, c10::Dispatch
     constexpr c10::DispatchKeySet kLater(c10::DispatchKeySet::FULL_AFTER, c10::DispatchKey::BackendSelect);
     operation.redispatchBoxed(keys & kLater, stack);
   } catch (...) {
-    if (group && SharedGroup::calls_of_this_thread() == calls_before) {
+    if (group && !is_message(operation.schema()) && SharedGroup::calls_of_this_thread() == calls_before) {
       if (const auto ours = SharedGroup::named(group->getGroupName())) ours->note_call(std::nullopt);
     }
     throw;
   }
+  // Other devices, and the fake tensors of a compiler, do not reach Gloo.
+  if (group && keys.highestBackendKey() == c10::BackendComponent::CPUBit)
+    note_if_gloos(*group, operation.schema(), *stack);
 }
 
 // A library's kernels end with it, so it is never freed.
@@ -87,10 +104,8 @@ void pass_lazy_views_on() {
   add_kernels<c10::DispatchKey::Negative, dispatch_lazy_views<c10::DispatchKey::Negative>>(seems_to_read);
 }
 
-void note_calls_that_never_begin() {
-  add_kernels<c10::DispatchKey::BackendSelect, dispatch_noting_failure>([](const c10::FunctionSchema& schema) {
-    return schema.name() != "c10d::send" && !schema.name().starts_with("c10d::recv");
-  });
+void note_dispatched_calls() {
+  add_kernels<c10::DispatchKey::BackendSelect, dispatch_and_note>([](const c10::FunctionSchema&) { return true; });
 }
 
 }  // namespace taketurns::pytorch

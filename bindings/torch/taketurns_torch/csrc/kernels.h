@@ -8,7 +8,8 @@ namespace taketurns::pytorch {
 void pass_lazy_views_on();
 
 /// After this call, a collective that raises before it has begun is still its group's last call. The backend may
-/// refuse it, or the wrapper of TORCH_DISTRIBUTED_DEBUG=DETAIL may fail first.
-void note_calls_that_never_begin();
+/// refuse it, or the wrapper of TORCH_DISTRIBUTED_DEBUG=DETAIL may fail first. The calls of Gloo's groups are noted
+/// too.
+void note_dispatched_calls();
 
 }  // namespace taketurns::pytorch

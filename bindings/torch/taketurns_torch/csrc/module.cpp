@@ -3,6 +3,7 @@
 #include <taketurns/fields.h>
 #include <taketurns/prometheus.h>
 #include <taketurns_python/daemons.h>
+#include <taketurns_python/other_threads.h>
 #include <torch/csrc/Exceptions.h>
 #include <torch/csrc/autograd/python_variable.h>
 #include <torch/csrc/distributed/c10d/GroupRegistry.hpp>
@@ -11,6 +12,7 @@
 #include "environment.h"
 #include "exit_status.h"
 #include "futures.h"
+#include "gloo_calls.h"
 #include "host.h"
 #include "kernels.h"
 #include "leaving.h"
@@ -85,11 +87,7 @@ std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoi
                               int rank, const std::vector<std::string>& members, std::vector<int> job_ranks,
                               double timeout, const Texts& texts) {
   GroupOptions options{.rank = rank, .name = name, .timeout = from_seconds(timeout), .job_ranks = std::move(job_ranks)};
-  for (const std::string& member : members) {
-    const size_t comma = member.find(',');
-    options.members.push_back(Address::resolve(member.substr(0, comma)));
-    if (comma != std::string::npos) endpoint->introduce(member);
-  }
+  for (const std::string& member : members) options.members.push_back(introduced(*endpoint, member));
   apply_settings(texts, options);
   return std::make_unique<Carrier>("taketurns " + name, c10::make_intrusive<Backend>(id, std::move(endpoint), options));
 }
@@ -118,11 +116,11 @@ std::unique_ptr<Carrier> join_running(const std::shared_ptr<GroupEndpoint>& endp
 
 #ifdef C10D_BACKEND_HAS_RECONFIGURE
 std::unique_ptr<Carrier> unconfigured(const std::string& id, const std::shared_ptr<GroupEndpoint>& endpoint, int rank,
-                                      int size, double timeout, const Texts& texts) {
+                                      int size, std::string addresses, double timeout, const Texts& texts) {
   GroupOptions options{.members = {endpoint->address()}, .timeout = from_seconds(timeout), .job_ranks = {rank}};
   apply_settings(texts, options);
   const auto backend = c10::make_intrusive<Backend>(id, endpoint, options);
-  backend->await_reconfiguring(rank, size);
+  backend->await_reconfiguring(rank, size, std::move(addresses));
   return carry(backend);
 }
 #endif
@@ -153,6 +151,11 @@ bool has_failed_by_silence(SharedGroup& shared) {
 }
 
 bool is_busy(const SharedGroup& shared) { return !std::ranges::all_of(shared.unfinished(), &Task::has_ended); }
+
+/// Another thread may be between two calls, as one that saves a checkpoint is.
+bool is_done_with_gloo(const std::string& group) {
+  return !may_have_gloo_calls(group) && python::other_threads() != python::OtherThreads::some;
+}
 
 /// Throws as a send or receive of this tensor would. A subclass may pass another tensor on.
 void check_message(py::handle tensor, bool is_receive) {
@@ -191,7 +194,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
     }
   });
   pass_lazy_views_on();
-  note_calls_that_never_begin();
+  note_dispatched_calls();
   bind_exit_status(module);
   bind_futures(module);
   bind_signals(module);
@@ -243,6 +246,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   module.def("group_named", SharedGroup::named, without_gil);
   module.def("calls_of_this_thread", SharedGroup::calls_of_this_thread);
   module.def("check_message", check_message);
+  module.def("is_done_with_gloo", is_done_with_gloo);
   module.def("share_endpoint", share_endpoint);
   module.def("join", join, without_gil);
   module.def("change", change, without_gil);

@@ -129,9 +129,13 @@ std::shared_ptr<void> SharedGroup::keep_for_finalizers() {
   return membership_;
 }
 
+bool SharedGroup::has_all(const std::vector<int>& ranks) const {
+  return membership_ && std::ranges::all_of(ranks, [&](int rank) { return rank < membership_->group.size(); });
+}
+
 std::optional<std::string> SharedGroup::loss_among(const std::vector<int>& ranks) const {
   const std::lock_guard lock(mutex_);
-  if (!membership_) return std::nullopt;
+  if (!has_all(ranks)) return std::nullopt;
   for (const int rank : ranks) {
     if (const std::optional<Error> death = membership_->group.death_of(rank)) return death->what();
   }
@@ -153,8 +157,9 @@ bool SharedGroup::has_deaths() const {
 // Each question takes a pair of streams. So the subgroup's first rank asks about all, and the others about that one.
 std::optional<std::string> SharedGroup::change_among(const std::vector<int>& ranks) const {
   const std::lock_guard lock(mutex_);
+  if (!has_all(ranks)) return std::nullopt;
   for (const int rank : ranks) {
-    if (membership_ && membership_->group.has_ended_calls(rank))
+    if (membership_->group.has_ended_calls(rank))
       return c10::str("rank ", options_.job_ranks.empty() ? rank : options_.job_ranks[rank],
                       " is waiting to shrink or grow, so it cannot join a new group");
     if (ranks.front() != options_.rank) break;
@@ -185,6 +190,15 @@ SharedGroup::Tasks SharedGroup::unfinished(uint64_t below_number) const {
     if (auto task = entry->second.lock()) alive.push_back(std::move(task));
   }
   return alive;
+}
+
+std::shared_ptr<Task> SharedGroup::task_with_due_callbacks(const std::vector<std::shared_ptr<SharedGroup>>& groups) {
+  for (const auto& group : groups) {
+    for (const auto& task : group->unfinished()) {
+      if (task->has_future() && (task->is_collective() || task->has_ended()) && !task->is_finished()) return task;
+    }
+  }
+  return nullptr;
 }
 
 void SharedGroup::note_unfinished(Task& task) {

@@ -48,6 +48,7 @@ class SharedGroup {
   bool has_failed() const;
   /// That includes the ranks that have been silent for too long.
   bool has_deaths() const;
+  bool is_broken() const { return has_failed() || has_deaths(); }
   /// Null once it is closed.
   std::shared_ptr<GroupEndpoint> endpoint() const;
   /// Returns a message if one of these ranks has died or left.
@@ -74,6 +75,8 @@ class SharedGroup {
   /// The tasks that later calls, and leaving, may have to wait for, in the order of their calls. A Group sees neither
   /// futures' callbacks nor the copies to and from staging tensors.
   Tasks unfinished(uint64_t below_number = UINT64_MAX) const;
+  /// One whose callbacks are running or bound to run, or else null.
+  static std::shared_ptr<Task> task_with_due_callbacks(const std::vector<std::shared_ptr<SharedGroup>>& groups);
   void note_unfinished(Task& task);
   void note_finished(const Task& task);
   void note_replaced_data(Task& task);
@@ -115,6 +118,9 @@ class SharedGroup {
     bool is_in_backward = false;
     std::thread::id thread = std::this_thread::get_id();
   };
+
+  /// False if it is closed, or only stands in for a default group that is still to be reconfigured. It needs the mutex.
+  bool has_all(const std::vector<int>& ranks) const;
 
   const std::string id_;
   const pid_t process_ = getpid();

@@ -7,7 +7,7 @@
 #include <set>
 #include <thread>
 
-#include "task.h"
+#include "receives.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -27,7 +27,8 @@ std::vector<std::function<void()>> aborts_for_unfinished() {
   return aborts;
 }
 
-/// The unfinished collectives of the main thread and of callbacks, if they have tensors.
+/// The calls of the main thread and of callbacks that may change tensors: unfinished collectives, and receives that are
+/// too far along for a detour.
 struct Lent {
   uint64_t last_call = 0;
   int64_t max_traffic = 0;  // A generous limit to the bytes that this rank sends and receives for them.
@@ -45,10 +46,16 @@ Lent lent_after(uint64_t call) {
     }
     if (bytes > 0) lent.max_traffic += 4 * bytes * std::ssize(group->options().members);
   }
+  for (const auto& receive : begin_detours()) {
+    if (receive->number() <= call) continue;
+    lent.last_call = std::max(lent.last_call, receive->number());
+    lent.max_traffic += 2 * receive->buffers().bytes();
+  }
   return lent;
 }
 
-/// Returns those that are left after this time. It polls, since the program is in no wait that Ctrl-C should abort.
+/// Sends the other receives on detours, and returns those that are left after this time.
+/// It polls, since the program is in no wait that Ctrl-C should abort.
 std::optional<Lent> await_lent_tensors(uint64_t after_call, double seconds) {
   const Time end = std::chrono::steady_clock::now() + from_seconds(seconds);
   while (true) {
@@ -86,6 +93,8 @@ void bind_signals(pybind11::module_& module) {
       .def_readonly("last_call", &Lent::last_call)
       .def_readonly("max_traffic", &Lent::max_traffic);
   module.def("await_lent_tensors", await_lent_tensors, WithoutGil());
+  module.def("detours_so_far", detours_so_far);
+  module.def("end_detours_after", end_detours_after, WithoutGil());
   module.def("length_of_recent_wait", [] { return to_seconds(length_of_recent_wait()); });
   module.def("bytes_moved", bytes_moved, WithoutGil());
   module.def("call_before_collectives", call_before_collectives);

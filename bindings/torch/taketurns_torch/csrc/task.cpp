@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "completer.h"
+#include "receives.h"
 #include "sole_wait.h"
 
 namespace taketurns::pytorch {
@@ -168,6 +169,7 @@ void Task::check_success() const {
 }
 
 void Task::write_back() {
+  if (is_receive()) end_detours_over(buffers_, number_);
   std::call_once(written_back_, [this] {
     try {
       if (keeps_results_ && operation().error()) group_->note_doubt(operation(), buffers_);

@@ -29,6 +29,8 @@ class Task : public std::enable_shared_from_this<Task> {
   bool is_receive() const { return kind_ == Kind::receive; }
   /// Whether the main thread or a callback has made the call.
   bool holds_handlers() const { return is_from_main_thread_ || is_from_callback_; }
+  bool is_from_callback() const { return is_from_callback_; }
+  std::thread::id thread() const { return thread_; }
   SharedGroup& group() const { return *group_; }
   /// The last of its operations. A send or receive has only one.
   const Operation& operation() const { return operations_.last(); }
@@ -88,6 +90,7 @@ class Task : public std::enable_shared_from_this<Task> {
   const Kind kind_;
   const bool is_from_callback_;
   const bool is_from_main_thread_ = can_run_handlers();
+  const std::thread::id thread_ = std::this_thread::get_id();
   const uint64_t number_;
   const uint64_t stamp_;  // See Callback::stamp_now().
   const Operations operations_;

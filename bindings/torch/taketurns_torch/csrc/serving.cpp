@@ -1,0 +1,98 @@
+#include "serving.h"
+
+#include <algorithm>
+#include <climits>
+#include <list>
+#include <set>
+
+#include "receives.h"
+
+namespace taketurns::pytorch {
+namespace {
+
+using Groups = std::vector<std::shared_ptr<SharedGroup>>;
+
+constexpr Duration kListenerCheck = std::chrono::milliseconds(10);
+constexpr int kLookoutsTag = INT_MIN + 1;
+
+/// The posted receives whose messages the program may answer while this thread waits.
+struct Listeners {
+  explicit Listeners(const Groups& among) {
+    for (const auto& receive : posted_receives()) {
+      const auto group = std::ranges::find(among, &receive->group(), &std::shared_ptr<SharedGroup>::get);
+      const bool is_a_threads = receive->thread() != std::this_thread::get_id() && !receive->is_from_callback();
+      if (group == among.end() || !(is_a_threads || receive->has_future())) continue;
+      calls.push_back(receive->number());
+      groups.insert(*group);
+      of_threads += is_a_threads ? 1 : 0;
+    }
+  }
+
+  std::vector<uint64_t> calls;
+  std::set<std::shared_ptr<SharedGroup>> groups;
+  int of_threads = 0;
+};
+
+/// A receive from any source, which the group ends once no rank can send any more.
+class Lookout {
+ public:
+  explicit Lookout(std::shared_ptr<SharedGroup> group) : group_(std::move(group)) {
+    group_->call({}, [this](Group& open) { receive_ = open.receive({}, Group::kAnySource, kLookoutsTag); });
+  }
+  Lookout(const Lookout&) = delete;
+  Lookout& operator=(const Lookout&) = delete;
+  ~Lookout() {
+    if (receive_) receive_->withdraw();
+  }
+
+  bool is_over() const { return !receive_ || has_ended(*receive_); }
+  void set_idle(bool is_idle) const {
+    if (receive_) receive_->set_blocks_process(is_idle);
+  }
+
+  /// Other ranks with lookouts would find it out one after the other.
+  void pass_on() const {
+    if (!receive_ || !receive_->error()) return;
+    group_->call({}, [](Group& open) {
+      for (int rank = 0; rank < open.size(); ++rank) {
+        if (rank != open.rank() && !open.has_ended_calls(rank)) open.send({}, rank, kLookoutsTag);
+      }
+    });
+  }
+
+ private:
+  std::shared_ptr<SharedGroup> group_;
+  std::optional<Operation> receive_;
+};
+
+}  // namespace
+
+void serve_last_requests(const Groups& groups, Duration limit) {
+  const Listeners first(groups);
+  if (first.calls.empty()) return;
+  for (const auto& group : groups) group->call({}, &Group::end_collectives);
+  const Time start = std::chrono::steady_clock::now();
+  const Duration patience = (*first.groups.begin())->options().silence;
+  Time last_request = start;
+  std::vector<uint64_t> last_calls = first.calls;
+  std::list<Lookout> lookouts(first.groups.begin(), first.groups.end());
+  while (std::ranges::none_of(groups, &SharedGroup::is_broken)) {
+    const Time now = std::chrono::steady_clock::now();
+    const bool is_over = std::ranges::all_of(lookouts, &Lookout::is_over);
+    const bool had_due_callbacks = SharedGroup::task_with_due_callbacks(groups) != nullptr;  // One may post another.
+    const Listeners listeners(groups);
+    const bool has_due_callbacks = had_due_callbacks || SharedGroup::task_with_due_callbacks(groups);
+    if (std::exchange(last_calls, listeners.calls) != listeners.calls || has_due_callbacks) last_request = now;
+    if (now - start > limit || now - last_request > patience) return;
+    if (listeners.calls.empty() && first.of_threads == 0 && !has_due_callbacks) return;
+    if (is_over && !has_due_callbacks) {
+      for (const Lookout& each : lookouts) each.pass_on();
+      return;
+    }
+    for (const Lookout& each : lookouts) each.set_idle(!has_due_callbacks && listeners.of_threads >= first.of_threads);
+    std::this_thread::sleep_for(kListenerCheck);
+    raise_ctrl_c();
+  }
+}
+
+}  // namespace taketurns::pytorch
