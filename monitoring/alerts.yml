@@ -7,17 +7,24 @@ groups:
         expr: taketurns_rank_running == 1 and time() - taketurns_rank_written_timestamp_seconds < 90
       - record: taketurns:waiting:rate2m
         expr: rate(taketurns_rank_waiting_seconds_total[2m]) and rate(taketurns_rank_collectives_total[2m]) > 0 and taketurns:live
+      # A process with both a group and the NCCL plugin has two sets of series. These two join them.
+      - record: taketurns:current_wait
+        expr: max by (training_job, run, host, rank) (taketurns_rank_current_wait_seconds and taketurns:live)
+      - record: taketurns:inactive
+        expr: min by (training_job, run, host, rank) (taketurns_rank_inactive_seconds and taketurns:live)
+      - record: taketurns:long_wait
+        expr: taketurns_rank_awaiting_seconds > 15 and on (host, process) taketurns:live
       - alert: TaketurnsRankHung
         expr: >-
-          taketurns_rank_current_wait_seconds == 0 and taketurns_rank_inactive_seconds > 15 and taketurns:live
-          and on (training_job, run) (taketurns_rank_current_wait_seconds > 15 and taketurns:live)
+          taketurns:live and on (training_job, run, host, rank) (taketurns:current_wait == 0 and taketurns:inactive > 15)
+          and (taketurns:live and on (training_job, run) taketurns:long_wait{awaited="any"}
+          or taketurns:live and on (training_job, run, rank) label_replace(count by (training_job, run, awaited) (taketurns:long_wait), "rank", "$1", "awaited", "(.*)"))
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.training_job }} waits for rank {{ $labels.rank }} on {{ $labels.host }}, which has not made its call."
       - alert: TaketurnsAllRanksWait
         expr: >-
-          taketurns_rank_current_wait_seconds and taketurns:live
-          and on (training_job, run) min by (training_job, run) (taketurns_rank_current_wait_seconds and taketurns:live) > 15
+          taketurns:current_wait and on (training_job, run) min by (training_job, run) (taketurns:current_wait) > 15
         for: 5s
         labels: {severity: critical}
         annotations:

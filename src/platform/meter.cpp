@@ -85,9 +85,11 @@ void Meter::on_flow(Flow& flow, const FlowReading& reading) {
   }
   const Bytes repeated = reading.retransmitted - std::exchange(flow.retransmitted, reading.retransmitted);
   const Duration gap = reading.delivered > Bytes() ? std::exchange(flow.without_ack, {}) : Duration();
+  const Bytes stray =
+      flow.stray_loss.update(reading.delivered > Bytes(), repeated, flow.high_queue >= queue_budget_ / 2);
   const TrafficCounts counts{.delivered = reading.delivered,
                              .retransmitted = repeated,
-                             .lost_without_queue = flow.high_queue < queue_budget_ / 2 ? repeated : Bytes(),
+                             .lost_without_queue = stray,
                              .busy = gap <= kMaxAckGap ? gap : Duration()};
   flow.unreported += counts;
   flow.updated = now;

@@ -6,6 +6,7 @@
 
 #include "base/ring.h"
 #include "platform/activity.h"
+#include "platform/stray_loss.h"
 #include "platform/timer.h"
 #include "taketurns/address.h"
 
@@ -49,6 +50,7 @@ class Meter {
     bool has_paused = true;  // Since the last report.
     Duration high_queue{};   // The longest lately, which was seen at the following time.
     Time high_queue_seen;
+    StrayLoss stray_loss;
   };
 
   struct FlowReading {

@@ -105,6 +105,10 @@ void append(std::vector<Span>& spans, const std::vector<Segment>& segments, doub
 void read_endpoints(Rank& rank, double correction, Duration now) {
   rank.written += correction;
   rank.sampled = rank.started += correction;
+  std::set<uint64_t> of_groups;  // A group always expects its own messages.
+  for (const EndpointActivity& endpoint : rank.snapshot->endpoints) {
+    if (!endpoint.groups.empty()) of_groups.insert(endpoint.id);
+  }
   rank.expects_data = !rank.snapshot->outside_waits.empty();
   const GroupActivity* main = telemetry::main_group(*rank.snapshot);
   for (const EndpointActivity& endpoint : rank.snapshot->endpoints) {
@@ -117,7 +121,7 @@ void read_endpoints(Rank& rank, double correction, Duration now) {
     for (const GroupActivity& group : endpoint.groups) {
       if (&group == main && group.is_successor && !group.has_job_ranks) rank.regrouped = origin + seconds(group.opened);
     }
-    rank.expects_data |= endpoint.expects_data && !endpoint.is_closed;
+    rank.expects_data |= endpoint.expects_data && !endpoint.is_closed && !of_groups.contains(endpoint.id);
     rank.has_failed_call |= endpoint.has_failed_call;
     if (!endpoint.failure.empty() && (rank.failure.empty() || origin + seconds(endpoint.failed) > rank.failed)) {
       rank.failure = endpoint.failure;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <map>
 #include <set>
 
 #include "base/despite_exceptions.h"
@@ -32,6 +33,39 @@ telemetry::Snapshot read_file(const std::filesystem::path& path) {
 
 }  // namespace
 
+void merge_copies(std::vector<Snapshot>& snapshots) {
+  const auto key_of = [](const Snapshot& file) {
+    const telemetry::ProcessIdentity& process = file.process;
+    return std::tuple(file.user, process.host, process.network, process.pid, process.job);
+  };
+  const auto has_groups = [](const Snapshot& file) {
+    return std::ranges::any_of(file.endpoints, [](const EndpointActivity& each) { return !each.groups.empty(); });
+  };
+  std::multimap<decltype(key_of(Snapshot())), Snapshot*> with_groups;
+  for (Snapshot& file : snapshots) {
+    if (has_groups(file)) with_groups.emplace(key_of(file), &file);
+  }
+  for (Snapshot& plugin : snapshots) {
+    if (has_groups(plugin) || plugin.endpoints.empty()) continue;
+    for (auto [entry, end] = with_groups.equal_range(key_of(plugin)); entry != end; ++entry) {
+      Snapshot& whole = *entry->second;
+      // Containers reuse pids, so the two must have run together.
+      const Duration gap = std::max(whole.started, plugin.started) - std::min(whole.written, plugin.written);
+      if (whole.is_merged || gap > telemetry::kIdleInterval || whole.process.launched != plugin.process.launched)
+        continue;
+      whole.is_merged = true;
+      whole.started = std::min(whole.started, plugin.started);
+      whole.written = std::max(whole.written, plugin.written);
+      whole.has_ended &= plugin.has_ended;
+      std::ranges::move(plugin.endpoints, std::back_inserter(whole.endpoints));
+      std::ranges::move(plugin.outside_waits, std::back_inserter(whole.outside_waits));
+      plugin = {.is_merged = true};
+      break;
+    }
+  }
+  std::erase_if(snapshots, [](const Snapshot& file) { return file.is_merged && file.endpoints.empty(); });
+}
+
 Folder read_folder(const std::filesystem::path& path) {
   Folder folder{.now = telemetry::unix_time()};
   // This host's clock has to do if the folder is read-only.
@@ -50,6 +84,7 @@ Folder read_folder(const std::filesystem::path& path) {
       folder.skipped.push_back(printable(name) + ": " + cause.what());
     }
   }
+  merge_copies(folder.snapshots);
   return folder;
 }
 

@@ -7,7 +7,7 @@
 namespace taketurns::status {
 
 std::optional<Standstill> standstill_of_flows(const Job& job) {
-  Standstill found{.since = -HUGE_VAL, .missed = "has not begun the burst that the others have"};
+  Standstill found{.since = -HUGE_VAL, .missed = "has not begun the burst that the others have", .is_inferred = true};
   std::vector<double> last_deliveries(job.ranks.size(), -HUGE_VAL);
   std::optional<Pause> last_pause;  // The latest, of any rank, that was long enough to be its computing.
   for (size_t index = 0; index < job.ranks.size(); ++index) {

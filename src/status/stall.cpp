@@ -75,6 +75,16 @@ std::optional<Finding> blame_absent_rank(const Job& job, const std::string& open
                  absent};
 }
 
+/// Whether any of them shares its host with another rank. NCCL passes data between such ranks without the plugin.
+bool have_neighbours(const Job& job, const Ranks& ranks) {
+  const auto host_of = [](const Rank& rank) {
+    return std::pair(std::string_view(rank.snapshot->process.host), rank.snapshot->process.network);
+  };
+  std::map<std::pair<std::string_view, uint64_t>, int> counts;
+  for (const Rank& rank : job.ranks) ++counts[host_of(rank)];
+  return counts.size() > 1 && std::ranges::any_of(ranks, [&](size_t at) { return counts[host_of(job.ranks[at])] > 1; });
+}
+
 std::optional<Finding> explain(const Job& job, const Standstill& still) {
   const Ranks& awaited = still.awaited;
   const std::string opening = fmt::format("The job has been hung for {}", time_text(-still.since));
@@ -87,13 +97,20 @@ std::optional<Finding> explain(const Job& job, const Standstill& still) {
     return Finding{is_unserved ? Kind::stuck : Kind::silent, unheard,
                    fmt::format("{}, waiting for {}. That process {}.", opening, name_ranks(job, unheard), cause)};
   }
+  if (still.is_inferred && have_neighbours(job, awaited)) {
+    return Finding{Kind::stalled,
+                   {},
+                   fmt::format("{}, waiting for {}. The files do not show which ranks only wait for another on their "
+                               "own host, so any rank there may be the stuck one.",
+                               opening, name_ranks(job, awaited))};
+  }
   if (!awaited.empty()) {
     const bool has_ended = job.ranks[awaited.front()].snapshot->has_ended;
     return Finding{has_ended ? Kind::dead : Kind::stuck, awaited,
                    fmt::format("{}, waiting for {}. That process {}, and {}.", opening, name_ranks(job, awaited),
                                has_ended ? "has ended" : "answers, but is stuck in the application", still.missed)};
   }
-  if (job.ranks[still.waiting.front()].groups.empty()) return std::nullopt;  // It may only be idle.
+  if (still.is_inferred) return std::nullopt;  // It may only be idle.
   if (!still.in_cycles.empty()) {
     return Finding{
         Kind::deadlock, still.in_cycles,
@@ -111,7 +128,14 @@ std::optional<Finding> explain(const Job& job, const Standstill& still) {
 Stall find_stall(const Job& job) {
   if (std::optional<Finding> failure = find_failure(job)) return {.hang = std::move(failure)};
   const bool has_groups = std::ranges::any_of(job.ranks, [](const Rank& rank) { return !rank.groups.empty(); });
-  std::optional<Standstill> still = has_groups ? standstill_of_groups(job) : standstill_of_flows(job);
+  std::optional<Standstill> still = has_groups ? standstill_of_groups(job) : std::nullopt;
+  const bool has_plugin = std::ranges::any_of(job.ranks, [](const Rank& rank) { return rank.snapshot->is_merged; });
+  if (!has_groups || has_plugin) {
+    // A rank that a group waits for may itself be waiting in NCCL.
+    if (std::optional<Standstill> inferred = standstill_of_flows(job);
+        inferred && (!still || !inferred->awaited.empty()))
+      still = std::move(inferred);
+  }
   if (!still) return {};
   // A file that went stale long before shows nothing of the calls since, so a better suspect comes first.
   const auto is_unknown = [&](size_t index) {

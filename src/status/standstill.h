@@ -21,6 +21,7 @@ struct Standstill {
   Ranks in_cycles;     ///< They wait for each other.
   /// All that is awaited may yet come from a rank that works, or is on its way. So a long wait is no hang.
   bool may_end = false;
+  bool is_inferred = false;  ///< From traffic.
 };
 
 /// Follows the waits that the ranks have recorded.

@@ -164,6 +164,8 @@ class Reporter {
     for (const auto& sample : samples) add_counters(sum, snapshot.endpoints.emplace_back(*sample));
     const Bytes moved = sum.total.delivered + sum.received;
     is_idle_ = std::exchange(moved_, moved) == moved;
+    if (!is_idle_) last_moved_ = SteadyClock::now();
+    snapshot.without_traffic = SteadyClock::now() - last_moved_;
     snapshot.process.rank = rank_of(snapshot);
     return snapshot;
   }
@@ -186,6 +188,7 @@ class Reporter {
   // Only the thread uses these.
   std::optional<IsolatedThread> writer_;
   std::optional<Bytes> moved_;
+  Time last_moved_;
   bool is_idle_ = false;
   bool has_warned_ = false;
 

@@ -41,6 +41,9 @@ struct Snapshot {
   EndpointActivity retired;
   std::vector<EndpointActivity> endpoints;
   std::vector<RanksWait> outside_waits;
+  Duration without_traffic = kForever;  ///< How long ago it last delivered or received, to within kIdleInterval.
+  /// It was made of two files, since the process has groups, and also the NCCL plugin with its own copy of this code.
+  bool is_merged = false;
   uint32_t user = 0;  ///< The owner of the file that it was read from. No file can state that of itself.
 };
 

@@ -10,6 +10,7 @@ namespace taketurns::telemetry {
 namespace {
 
 constexpr size_t kMaxPeers = 6;
+constexpr size_t kMaxAwaited = 3;
 
 double number(Bytes size) { return static_cast<double>(size.count()); }
 double number(Duration time) { return to_seconds(time); }
@@ -63,6 +64,7 @@ std::string run_of(const Snapshot& snapshot) {
 }
 
 struct Gauges {
+  std::map<int, Duration> waits;  // By the rank that is awaited, which is negative for any.
   Duration current_wait{};
   int peers = 0;
   int silent_peers = 0;
@@ -70,19 +72,26 @@ struct Gauges {
 
 Gauges gauges_of(const Snapshot& snapshot) {
   Gauges all;
+  const GroupActivity* main = main_group(snapshot);
   for (const Wait& wait : waits_of(snapshot)) {
-    if (!wait.is_spare) all.current_wait = std::max(all.current_wait, wait.length);
+    if (wait.is_spare) continue;
+    const bool names_rank = wait.peer >= 0 && (wait.group == main || wait.group->has_job_ranks);
+    Duration& length = all.waits[names_rank && all.waits.size() < kMaxAwaited ? wait.peer : -1];
+    length = std::max(length, wait.length);
   }
   for (const EndpointActivity& endpoint : snapshot.endpoints) {
     if (endpoint.is_closed || snapshot.has_ended) continue;
-    if (endpoint.expects_data && !endpoint.sending.empty() && is_rank_without_groups(snapshot))
-      all.current_wait = kForever;
+    const bool has_begun = !endpoint.sending.empty() || endpoint.received > Bytes();
+    if (endpoint.expects_data && has_begun && is_rank_without_groups(snapshot)) all.waits[-1] = kForever;
     for (const PeerActivity& peer : endpoint.peers) {
       ++all.peers;
       all.silent_peers += peer.is_silent ? 1 : 0;
     }
   }
-  all.current_wait = std::min(all.current_wait, time_without_work(snapshot));
+  for (auto& [rank, length] : all.waits) {
+    length = std::min(length, time_without_work(snapshot));
+    all.current_wait = std::max(all.current_wait, length);
+  }
   return all;
 }
 
@@ -137,6 +146,12 @@ std::string to_textfile(const Snapshot& snapshot) {
   add("rank_nics_down", sum.nics_down, "Named interfaces that do not work.");
   add("rank_timer_lateness_seconds", sum.timer_lateness, "How late timers have lately run.");
   add("rank_rejected_packets_total", sum.packets_rejected, "Packets that were malformed, replayed or had another key.");
+
+  if (!now.waits.empty()) begin_family("rank_awaiting_seconds", "For how long it has been held up by that rank.");
+  for (const auto& [rank, length] : now.waits) {
+    text += fmt::format("taketurns_rank_awaiting_seconds{{{},{}}} {}\n", labels,
+                        label("awaited", rank < 0 ? "any" : std::to_string(rank)), number(length));
+  }
 
   const std::vector<PeerActivity> peers = notable_peers(snapshot);
   const auto add_for_peers = [&](std::string_view name, const auto& value_of, std::string_view help) {

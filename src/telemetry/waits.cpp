@@ -53,6 +53,7 @@ std::vector<Wait> waits_of(const Snapshot& snapshot) {
 Duration time_without_work(const Snapshot& snapshot) {
   const std::vector<const GroupActivity*> groups = groups_of(snapshot);
   Duration least = std::min(time_without_calls(groups), snapshot.written - snapshot.started);
+  if (groups.empty()) least = std::min(least, snapshot.without_traffic);
   for (const EndpointActivity& endpoint : snapshot.endpoints) {
     if (endpoint.is_closed) continue;
     if (std::ranges::any_of(endpoint.peers, &PeerActivity::is_delivering)) return {};
@@ -64,7 +65,8 @@ Duration time_without_work(const Snapshot& snapshot) {
 }
 
 bool is_rank_without_groups(const Snapshot& snapshot) {
-  return snapshot.process.rank >= 0 && snapshot.process.launched > 1 && groups_of(snapshot).empty();
+  return snapshot.process.rank >= 0 && snapshot.process.launched > 1 &&
+         (snapshot.is_merged || groups_of(snapshot).empty());
 }
 
 }  // namespace taketurns::telemetry

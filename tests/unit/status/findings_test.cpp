@@ -1,6 +1,9 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include <sstream>
 
 #include "modelled_job.h"
+#include "status/folder.h"
 
 namespace taketurns::status {
 namespace {
@@ -175,6 +178,79 @@ TEST(Nics, APeersPauseDoesNotCountAsTimeOnThePath) {
   clock.advance(kSampled + 10s);
   meter.on_flow(flow, {.change = -1, .delivered = Bytes(1000)});
   EXPECT_EQ(flow.unreported.busy, 0ms);
+}
+
+/// The part of a flow's losses that its meter puts down to a NIC, if `is_lost` picks them. Its queue is always short.
+double stray_part(const std::function<bool(int packet)>& is_lost) {
+  Clock clock(kSampled);
+  Meter meter(clock, 10ms);
+  Meter::Flow flow;
+  Bytes lost;
+  meter.on_flow(flow, {.change = 1});
+  for (int packet = 0; packet < 100'000; ++packet) {
+    clock.advance(clock.now() + 100us);
+    if (is_lost(packet)) lost += Bytes(1500);
+    if (packet % 2 == 1) meter.on_flow(flow, {.delivered = Bytes(3000), .retransmitted = lost, .queue = 1ms});
+  }
+  return flow.unreported.lost_without_queue / lost;
+}
+
+TEST(Nics, OnlyScatteredLossIsANicsHoweverShortTheQueue) {
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    std::mt19937 random(seed);
+    const auto chance = [&](double part) { return std::bernoulli_distribution(part)(random); };
+    for (const double loss : {0.005, 0.02, 0.1}) EXPECT_GT(stray_part([&](int) { return chance(loss); }), 0.9) << loss;
+    EXPECT_LT(stray_part([&](int packet) { return packet % 700 < 80 && chance(0.4); }), 0.01);
+  }
+}
+
+// node_exporter drops a series whose text differs from that in an older file of the folder.
+TEST(Textfile, KeepsItsHelpTexts) {
+  std::istringstream lines(telemetry::to_textfile(ModelledJob().files()[0]));
+  std::string texts;
+  for (std::string line; std::getline(lines, line);) texts += line.starts_with("# HELP") ? line.substr(17) + '\n' : "";
+  EXPECT_EQ(texts, R"(rank_running 0 once the process has closed its endpoints or exited.
+rank_written_timestamp_seconds When this file was written.
+rank_sent_bytes_total Payload delivered over the network.
+rank_received_bytes_total Payload handed to the application.
+rank_retransmitted_bytes_total Payload sent again.
+rank_sending_seconds_total Time with data on its way over the network.
+rank_idle_seconds Time since it last had any.
+rank_bursts_total Bursts completed.
+rank_lost_seconds_total Time that bursts took beyond their time at the best rate.
+rank_collectives_total Collectives completed.
+rank_waiting_seconds_total Time in the operations of groups. A straggler has the least.
+rank_current_wait_seconds Age of the operation that it waits for now.
+rank_inactive_seconds Time since a call succeeded or data was delivered.
+rank_peers Endpoints that it has lately sent to.
+rank_silent_peers Those that do not answer.
+rank_nics_down Named interfaces that do not work.
+rank_timer_lateness_seconds How late timers have lately run.
+rank_rejected_packets_total Packets that were malformed, replayed or had another key.
+peer_sent_bytes_total Payload delivered to it.
+peer_lost_bytes_total Payload lost on the way to it, other than behind a full queue.
+peer_sending_seconds_total Time with data on its way to it.
+peer_silent 1 while it does not answer.
+)");
+}
+
+TEST(Copies, AProcessWithAGroupAndThePluginIsOneRankThatCanHangInEither) {
+  std::vector<Snapshot> files = ModelledJob{.stopped_for = 40s}.files();
+  for (int rank = 0; rank < 4; ++rank) {
+    Snapshot plugin = files[rank];
+    plugin.endpoints = {{.id = uint64_t(rank + 1),
+                         .sampled = kSampled,
+                         .sampled_unix = kNow,
+                         .expects_data = rank != 1,
+                         .sending = {{kSampled - 41s, kSampled - 40s, 1s, Bytes(1000)}}}};
+    files.push_back(plugin);
+  }
+  merge_copies(files);
+  const Report report = analyze(files, kNow);
+  ASSERT_EQ(report.jobs.size(), 1U);
+  EXPECT_THAT(to_text(report, {}), testing::HasSubstr("waiting for rank 1 on h1. That process answers, but is stuck"));
+  files[0].process.host = "h1";
+  EXPECT_EQ(analyze(files, kNow).findings.at(0).at(0).kind, Finding::Kind::stalled) << "it may wait for rank 0";
 }
 
 TEST(Nics, LossOnEveryPathIsNoHostsFault) {
