@@ -23,9 +23,12 @@ A wait is a spare thread's if its process has worked since it began.
 
 ## What remains
 
-A heartbeat in the job's own group still hides a hang. A job whose spare threads began to wait after its last call, and which then computes for 15 s, shows as hung.
+Two more facts were added later. If a rank's small messages go on while it waits in a collective of the same group, they are heartbeats, on every rank. And a wait is a spare thread's if a large collective came and went
+during an earlier wait of the same peer and size. Asking which thread waits was dropped on paper: a pipeline's threads would pass for spare ones.
+
+The alert still misses the first case, since the stuck rank's own file shows no collective. A job whose spare threads begin their first wait after its last call, and which then computes for 15 s, shows as hung.
 
 ## The search
 
 tests/sim/status plays jobs in the simulator, injects a fault or none, and compares `status` with the truth each second for 30 s. Prometheus then runs the rules on the same files.
-Its first run found that [a paused peer passed for a slow NIC](bugs/paused-peer-passed-for-a-slow-nic.md). Sixty seeds of each of twelve faults then passed.
+Its first run found that [a paused peer passed for a slow NIC](bugs/paused-peer-passed-for-a-slow-nic.md). Sixty seeds of each of the first twelve faults then passed.

@@ -15,6 +15,7 @@ Any loss behind a queue of under half the budget counted as one without congesti
 ## Fix
 
 A cable loses packets independently, and a buffer overflows in bouts. Each flow counts the acks that report a loss in each span of 16. Its losses count only while the variance of that count is under 1.6 times that of independent losses.
+That alone let 0.3% through in one run, of some 10%, so `status` also wants a third of a path's losses to count.
 
 | Real sockets, at a load of up to 159 | Variance over that of independent losses |
 | --- | --- |

@@ -44,17 +44,23 @@ CallMeter::~CallMeter() {
   if (meter_ == nullptr) return;
   meter_->waiting().update(core_.now(), -std::exchange(unfinished_, 0));
   messages_.clear();
+  collective_attention_ = nullptr;
   meter_->remove_group(entry_);
 }
 
 Completion CallMeter::collective(const Plan& plan, Completion completion) {
   if (meter_ == nullptr) return completion;
-  for (const Input& input : plan.inputs) group_.carried += Bytes(input.size());
-  for (const Output& output : plan.outputs) group_.carried += Bytes(output.size());
-  completion.finish = [this, began = core_.now(), finish = std::move(completion.finish)](
+  Bytes size;
+  for (const Input& input : plan.inputs) size += Bytes(input.size());
+  for (const Output& output : plan.outputs) size += Bytes(output.size());
+  group_.carried += size;
+  collective_attention_ = completion.attention;
+  completion.finish = [this, size, began = core_.now(), finish = std::move(completion.finish)](
                           const std::optional<Error>& error, int source) {
     end_call();
     if (!error && group_.finished++ > 0) meter_->on_collective();
+    if (!error && size > kMaxHeartbeat) meter_->on_step(began);
+    if (!error) last_large_success_ = core_.awake();
     if (is_failure(error) && group_.failed_collective == 0) group_.failed_collective = group_.finished + 1;
     note(error, began);
     finish(error, source);
@@ -72,7 +78,7 @@ void CallMeter::begin_call() {
 
 void CallMeter::end_call() {
   if (meter_ == nullptr) return;
-  --unfinished_;
+  if (--unfinished_ == 0) collective_attention_ = nullptr;
   oldest_since_ = core_.awake();
   meter_->waiting().update(core_.now(), -1);
 }
@@ -81,7 +87,7 @@ void CallMeter::end_call() {
 Completion CallMeter::message(int peer, size_t size, Completion completion) {
   if (meter_ == nullptr || !completion.attention) return completion;
   group_.carried += Bytes(size);
-  const auto entry = messages_.insert(messages_.end(), {completion.id, job_rank(peer), completion.attention});
+  const auto entry = messages_.insert(messages_.end(), {completion.id, job_rank(peer), size, completion.attention});
   completion.finish = [this, entry, began = core_.now(), finish = std::move(completion.finish)](
                           const std::optional<Error>& error, int source) {
     const Duration waited = entry->attention().waited;
@@ -89,12 +95,20 @@ Completion CallMeter::message(int peer, size_t size, Completion completion) {
     const bool is_needed =
         waited > Duration() || core_.now() - began < kFailsAtOnce || std::ranges::count(group_.dead, entry->peer) > 0;
     if (is_failure(error) && is_needed && group_.failed_peer < 0) group_.failed_peer = entry->peer;
+    if (!error && Bytes(entry->size) > kMaxHeartbeat) last_large_success_ = core_.awake();
+    if (meter_->last_step_began() > core_.now() - waited && !is_listening(*entry) &&
+        listeners_.size() < kMaxMessageWaits)
+      listeners_.emplace_back(entry->peer, entry->size);
     messages_.erase(entry);
     meter_->waiting().add_past(core_.now(), waited);
     if (is_needed || !error) note(error, began);
     finish(error, source);
   };
   return completion;
+}
+
+bool CallMeter::is_listening(const Message& message) const {
+  return std::ranges::count(listeners_, std::pair(message.peer, message.size)) > 0;
 }
 
 void CallMeter::on_withdrawn(uint64_t id) {
@@ -131,11 +145,13 @@ GroupActivity CallMeter::describe() const {
   GroupActivity group = group_;
   if (unfinished_ > 0) group.collective_wait = core_.awake() - oldest_since_;
   if (group.successes > 0) group.since_success = core_.awake() - last_success_;
+  group.since_large_success = core_.awake() - last_large_success_;
+  group.is_collective_awaited = collective_attention_ && collective_attention_().waited > Duration();
   int left = kMaxMessagesRead;
   for (auto message = messages_.begin(); message != messages_.end() && left-- > 0; ++message) {
     const Duration waited = message->attention().waited;
     if (waited > Duration() && group.message_waits.size() < kMaxMessageWaits)
-      group.message_waits.push_back({message->peer, waited});
+      group.message_waits.push_back({message->peer, waited, is_listening(*message)});
   }
   return group;
 }

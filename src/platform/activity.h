@@ -58,7 +58,11 @@ inline constexpr Duration kClockPeriod{int64_t{16} << 32};
 struct MessageWait {
   int peer = -1;  ///< Negative for any.
   Duration length{};
+  bool is_listening = false;  ///< Collectives have come and gone during an earlier wait of this peer and size.
 };
+
+/// A message of at most this size may only be a heartbeat.
+inline constexpr Bytes kMaxHeartbeat{256};
 
 /// One rank's view of one group.
 struct GroupActivity {
@@ -72,9 +76,11 @@ struct GroupActivity {
   uint64_t called = 0;  ///< Collectives, with the join as the first, and a change of generation as the last.
   uint64_t finished = 0;
   Duration collective_wait{};              ///< For how long the oldest unfinished one has been the oldest.
+  bool is_collective_awaited = false;      ///< A thread or a callback waits for the latest.
   std::vector<MessageWait> message_waits;  ///< The first few.
   uint64_t successes = 0;                  ///< Of collectives, sends and receives.
   Duration since_success{};
+  Duration since_large_success{};  ///< Of a collective, or of a message that is too large for a heartbeat.
   Bytes carried;                   ///< The sizes of the buffers that its calls were given.
   uint64_t failed_collective = 0;  ///< The first to fail, counted as in `called`.
   int failed_peer = -1;            ///< That of the first send or receive to fail.

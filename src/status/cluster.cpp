@@ -137,7 +137,9 @@ void read_flows(Job& job) {
   each_flow(job.ranks, [&](const Place& from, const Place& to, const PeerActivity& peer) {
     Flow& flow = flows.try_emplace({from.process, to.process}, Flow{from.process, to.process}).first->second;
     flow.bytes += count(peer.recent.delivered);
-    flow.lost += count(peer.recent.lost_without_queue);
+    // A few of an overflow's losses pass for stray ones by chance.
+    if (peer.recent.lost_without_queue * 3 >= peer.recent.retransmitted)
+      flow.lost += count(peer.recent.lost_without_queue);
     flow.busy = std::max(flow.busy, to_seconds(peer.recent.busy));  // Shards send side by side.
     flow.is_silent |= peer.is_silent;
     flow.has_unread |= peer.has_unread;

@@ -49,6 +49,20 @@ class ReportingJob : public collective::SimulatedJob {
   }
   const Snapshot& file(int rank) const { return files_[rank]; }
 
+  /// Each rank sends the next so many small messages, and another thread there is always waiting for one.
+  void start_heartbeats(Duration interval, int count = 100) {
+    for (int rank = 0; rank < size(); ++rank) {
+      listen(rank);
+      for (int beat = 1; beat <= count; ++beat) {
+        after(beat * interval, [=, this] {
+          hosts[rank].run([=, this] {
+            process(rank).communicator->send(bytes(heartbeat_), (rank + 1) % size(), kHeartbeatTag, {}, completion());
+          });
+        });
+      }
+    }
+  }
+
   void exit(int rank) {
     files_[rank].has_ended = true;
     write(rank);
@@ -66,8 +80,16 @@ class ReportingJob : public collective::SimulatedJob {
  private:
   static constexpr Duration kLongTimeout = 600s;
   static constexpr Duration kTimeToWrite = 2ms;
+  static constexpr int kHeartbeatTag = 7;
 
   Core& core(int rank) { return process(rank).environment.transport; }
+
+  void listen(int rank) {
+    hosts[rank].run([=, this] {
+      process(rank).communicator->receive(bytes(heartbeat_), (rank + size() - 1) % size(), kHeartbeatTag, {},
+                                          completion([=, this] { after(1ms, [=, this] { listen(rank); }); }));
+    });
+  }
 
   void write(int rank) {
     hosts[rank].run([=, this] {
@@ -107,6 +129,7 @@ class ReportingJob : public collective::SimulatedJob {
   Random random_;
   std::vector<Snapshot> files_;
   std::vector<int> steps_;
+  Numbers heartbeat_{0};
   std::optional<int> detour_step_;
 };
 
