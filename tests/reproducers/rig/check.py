@@ -3,11 +3,11 @@
 import json
 import sys
 
-from checks import changes, files, forgeries, groups, nccl, progress, streams
+from checks import bursts, changes, files, forgeries, groups, nccl, progress, streams
 from checks.record import args, broken, totals
 
 forgeries.plant(args.plant)
-for part in (streams, groups, changes, nccl, progress, files):
+for part in (streams, groups, changes, nccl, progress, files, bursts):
     part.check()
 
 print("; ".join(f"{name} {count:,}" for name, count in sorted(totals.items())))

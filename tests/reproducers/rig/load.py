@@ -5,7 +5,7 @@ import os
 import shutil
 import time
 
-from loads import files, jobs, streams
+from loads import bursts, files, jobs, streams
 from loads.cluster import dice, folder, later, new_key, nodes, plan, record
 from loads.faults import back_up, fault
 from loads.options import args
@@ -34,6 +34,7 @@ def run(until, next_fault):
 
 for part in PARTS:
     part.add()
+bursts.add()
 (folder / "plan.json").write_text(json.dumps(plan, indent=1))
 new_key()
 run(time.monotonic() + args.seconds, time.monotonic() + args.first)
@@ -43,6 +44,7 @@ while jobs.duplicated:
 later[:] = [(0, action) for _, action in later]
 run(time.monotonic() + 0.1, float("inf"))
 record("calm")
+bursts.align()
 run(time.monotonic() + max(args.stream_timeout, args.silence) + args.calm, float("inf"))
 record("end")
 for each in nodes.values():

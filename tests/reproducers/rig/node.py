@@ -8,7 +8,14 @@ import traceback
 
 from nodes.common import record
 
-MODULES = {"rank": "groups", "member": "groups", "torch": "pytorch", "threads": "pytorch"}
+MODULES = {
+    "rank": "groups",
+    "member": "groups",
+    "torch": "pytorch",
+    "threads": "pytorch",
+    "source": "bursts",
+    "sink": "bursts",
+}
 
 
 def crash(_):

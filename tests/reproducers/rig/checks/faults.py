@@ -40,8 +40,10 @@ for event in events:
         network[event["id"]].update(repair_began=event["began"], repaired=time)
     if kind in ("pause", "rekey", "failover", "disk", "disk-mode", "fault"):
         totals[f"faults: {event.get('kind', kind)}{' ' + event['how'] if kind == 'disk' else ''}"] += 1
-    if kind in ("crash", "exit") and event.get("status") != 0 and not (sick[node] and sick[node][-1][1] > time - 2):
+    if kind in ("crash", "exit") and event.get("status") != 0:
         report("CRASH: a node ended by itself", event)
+    if kind == "unopened" and not (sick[node] and sick[node][-1][1] > time - 2):
+        report("FAILS: a healthy state folder cannot be opened (S4)", event)
 
 BETWEEN_TWO = ("cut", "oneway", "reject")
 BLOCKING = ("cut", "oneway", "isolate", "reject", "unplug", "deaf", "mute")

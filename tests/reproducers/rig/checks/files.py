@@ -1,7 +1,27 @@
 """Transfers by `send` and `recv`."""
 
-from checks.faults import BLOCKING, harmed, overlaps, paused, sick_disks, troubles
+import functools
+
+from checks.faults import BLOCKING, harmed, longest_outage, overlaps, sick_disks, troubles
 from checks.record import CALM, END, PLAN, events, grouped, report, totals
+
+
+@functools.cache
+def starts_of(node):
+    return [event["t"] for event in events if event["e"] == "start" and event["node"] == node]
+
+
+def started(node, time):
+    return max(each for each in starts_of(node) if each <= time)
+
+
+def absences(nodes):
+    """From each exit to the next start."""
+    return [
+        [event["t"], min([each for each in starts_of(event["node"]) if each > event["t"]] + [END])]
+        for event in events
+        if event["e"] in ("ended", "rerun-ended") and event["node"] in nodes
+    ]
 
 
 def check_rerun(nodes, record):
@@ -12,7 +32,7 @@ def check_rerun(nodes, record):
         if event["status"] == 0 and not event["same"]:
             report(f"LOSS: a rerun of {event['node'][:4]} exits 0, but the output is not the source (F4, F7)", event)
         is_troubled = overlaps(troubles(nodes, BLOCKING), record[0]["t"], event["t"])
-        if event["status"] != 0 and event["how"] == "plain" and not is_troubled:
+        if event["status"] != 0 and event["how"] != "changed" and not is_troubled:
             report("FAILS: a finished transfer cannot be run again (F4, F9)", event)
 
 
@@ -38,7 +58,7 @@ def check_file(name, record):
             if (
                 output
                 and (output["good"], output["size"]) != (size, size)
-                and not (event["node"] == nodes[0] and lost_output(record[0]["t"], time))
+                and not (event["node"] == nodes[0] and lost_output(started(nodes[0], time), output["t"]))
             ):
                 report("LOSS: exit 0 without the whole file (F4)", event, output)
             totals["files"] += event["node"] == nodes[0]
@@ -48,20 +68,23 @@ def check_file(name, record):
         elif event["e"] == "line" and event["text"].startswith("taketurns: ") and "warning" not in event["text"]:
             code = event["text"].split(": ")[1]
             totals[f"transfer errors: {code}"] += 1
-            if code == "fenced" and overlaps(paused[event["node"]], time - PLAN["stream_timeout"], time):
-                report("KNOWN: a transfer was fenced with no successor (F2)", event)
-            elif code in ("storage", "aborted") and overlaps(
-                sick_disks(nodes), time - PLAN["stream_timeout"] - 1, time
-            ):
-                pass
-            elif code != "peer_silent":
-                report(f"FAILS: a transfer failed with {code} (F2, F6)", event)
+            since, timeout = started(event["node"], time), PLAN["stream_timeout"]
+            if code == "peer_silent":
+                excused = longest_outage(troubles(nodes, BLOCKING) + absences(nodes), since, time, gap=1) >= timeout - 1
+            else:
+                excused = code in ("storage", "aborted") and overlaps(sick_disks(nodes), since - 1, time)
+            if not excused:
+                report(f"FAILS: a transfer failed with {code} and no fault that explains it (F2, F6)", event)
 
 
 def check():
     for (name, _), record in grouped("transfer", "round").items():
         check_file(name, record)
-    for name in PLAN["transfers"].keys() - {
-        event["transfer"] for event in events if event["e"] == "ended" and event["t"] > CALM and event["status"] == 0
-    }:
-        report("HANG: a transfer does not end long after the last fault (F2)", {"t": END, "transfer": name})
+    moving = {
+        event["transfer"]
+        for event in events
+        if (event["e"] == "ended" and event["t"] > CALM and event["status"] == 0)
+        or (event["e"] == "line" and event["t"] > END - 3 and event["text"].startswith("acked "))
+    }
+    for name in PLAN["transfers"].keys() - moving:
+        report("HANG: a transfer stands still long after the last fault (F2)", {"t": END, "transfer": name})

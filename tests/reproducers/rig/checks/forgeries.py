@@ -47,7 +47,7 @@ def plant(what):
     elif what in ("weights", "slice"):
         events[middle(lambda e: e["e"] == {"weights": "weights", "slice": "got"}[what])]["crc"] ^= 1
     elif what == "early-send":
-        events[middle(lambda e: e["e"] == "sent")]["n"] += 1000
+        events[:] = [event for event in events if event["e"] != "post"]
     elif what == "needless":
         next(e for e in reversed(events) if e["e"] == "success" and "job" in e).update(
             e="error", code="PeerSilentError", text=""
@@ -56,6 +56,8 @@ def plant(what):
         for event in events:
             if event["e"] == "state" and event["state"] == "stalled":
                 event["state"] = "flowing"
+    elif what == "burst":
+        next(e for e in reversed(events) if e["e"] == "burst")["began"] -= 0.4
     elif what == "file":
         for event in events:
             if event["e"] == "output" and event["good"] > 0:

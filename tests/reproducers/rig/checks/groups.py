@@ -89,11 +89,10 @@ def check_attempt(name, attempt, record):
         cause = min([event["t"] for event in errors] + kills + [NEVER])
         own_pauses = paused[nodes[rank]] + [[START, since]]
         waited = last["t"] - max([cause] + [end for begin, end in own_pauses if begin < last["t"]])
-        if (
-            waited > PLAN["silence"] + 1 + SLACK and not answers
-        ):  # A rank that has never heard the others waits its timeout.
+        is_unheard = not answers and waited < PLAN["group_timeout"] + 1 + SLACK
+        if waited > PLAN["silence"] + 1 + SLACK and is_unheard:  # A rank that has heard nobody waits its timeout.
             totals["ranks left waiting to join"] += 1
-            stuck.add(name)
+            stuck.update([name] * (last["t"] > END - 8))
         elif waited > PLAN["silence"] + 1 + SLACK:
             report(
                 "LATE: a rank outlasted `silence` after a death or failure (G8, G9)",

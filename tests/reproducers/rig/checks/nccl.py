@@ -1,23 +1,28 @@
 """Rings that drive the NCCL plugin."""
 
 import zlib
-from collections import Counter
+from collections import Counter, defaultdict
 
 import workload
 from checks.faults import BLOCKING, death_of, longest_outage, overlaps, troubles
 from checks.record import END, NEVER, PLAN, SLACK, grouped, report, totals
 
+MAX_HELD = 4 << 20  # Bytes that a connection takes before their receives are posted.
+
 
 def check_ring(name, attempt, record):
     size = len(PLAN["jobs"][name]["hosts"])
     nodes = [f"nccl-{name}-{rank}" for rank in range(size)]
-    posted, got, ended, connected = Counter(), Counter(), {}, {}
+    posted, sent, got, ended, connected = Counter(), defaultdict(list), Counter(), {}, {}
     for event in record:
         kind, rank = event["e"], event["rank"]
         if kind == "post":
             posted[rank, event["channel"]] = event["n"] + 1
-        elif kind == "sent" and event["n"] >= posted[(rank + 1) % size, event["channel"]]:
-            report("LOSS: a send was done before its receive was posted (X6)", event)
+        elif kind == "sent":
+            sizes = sent[rank, event["channel"]]
+            sizes.append(event["size"])
+            if sum(sizes[posted[(rank + 1) % size, event["channel"]] :]) > MAX_HELD:
+                report("LOSS: more sends were done than their receiver can hold (X6)", event)
         elif kind == "got":
             data = workload.slice_of(name, attempt, (rank - 1) % size, event["channel"], got[rank, event["channel"]])
             if (event["size"], event["crc"]) != (len(data), zlib.crc32(data)):

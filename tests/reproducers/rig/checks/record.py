@@ -25,6 +25,7 @@ parser.add_argument(
         "early-send",
         "needless",
         "silent",
+        "burst",
     ],
 )
 parser.add_argument("--show", type=int, default=4, help="how many cases of each kind to print")

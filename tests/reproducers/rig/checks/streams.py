@@ -1,7 +1,7 @@
 """Streams: order, contents, acknowledgements, errors and stalls."""
 
 import bisect
-from collections import Counter
+from collections import Counter, defaultdict
 
 import workload
 from checks.faults import (
@@ -19,8 +19,9 @@ from checks.faults import (
     sick_disks,
     troubles,
 )
-from checks.record import END, PLAN, SLACK, SPECS, START, events, grouped, is_stale, report, stuck, totals, woken
+from checks.record import END, PLAN, SLACK, SPECS, events, grouped, is_stale, report, stuck, totals, woken
 
+LEASE = 3
 OWN_CAUSES = (
     "catch up",
     "disk",
@@ -64,13 +65,12 @@ def check_order(event, position):
 
 def check_durable(name, record):
     spec, nodes = spec_of(name)
-    sent, position, commit_called, end = {}, {}, 0, None
+    sent, position, first_handed, commit_called = {}, {}, {}, 0
     safe = {"sender": [], "receiver": []}  # When each end reported how many messages as saved.
     for event in record:
         kind, time = event["e"], event["t"]
         if kind == "send":
             sent[event["n"]] = event["size"], event["crc"], event.get("end", False)
-            end = event["n"] if event.get("end") else end
         elif kind == "commit":
             commit_called = max(commit_called, event["n"])
         elif kind == "open" and event["role"] == "receiver":
@@ -98,11 +98,13 @@ def check_durable(name, record):
             ):
                 report("REPEAT: a replaced receiver was handed an acknowledged message (B1, S15)", event)
             totals["messages handed to replaced receivers"] += is_stale(event)
+            since = first_handed.setdefault(event["n"], time)
+            forgot = harmed(nodes["receiver"], since, time, whole=spec["saves"])
             for role in safe if is_first else []:
                 for when, count in safe[role]:
-                    forgot = harmed(nodes["receiver"], when - (role == "sender") * 60, time, whole=spec["saves"])
                     may_repeat = role == "receiver" or spec["kind"] == "seekable" or harmed(nodes["sender"], when, time)
-                    if count >= event["n"] and not (forgot and may_repeat):
+                    is_recent = role == "sender" or harmed(nodes["receiver"], when, time, whole=spec["saves"])
+                    if count >= event["n"] and not (forgot and is_recent and may_repeat):
                         report(
                             "REPEAT: a delivered message was handed over again (B1, S2)", event, f"{role} had {count}"
                         )
@@ -115,6 +117,23 @@ def check_durable(name, record):
             totals["durable streams finished"] += event.get("by") == "finish"
         elif kind == "seek":
             totals["seeks"] += 1
+
+
+def check_succession(name, record):
+    """Both senders have the same messages, so this looks for one that only the replaced process had sent."""
+    nodes, served, senders = spec_of(name)[1], {}, defaultdict(list)
+    for event in record:
+        if event["e"] == "state" and (event["role"], event["state"]) == ("sender", "flowing"):
+            served.setdefault(event["pid"], event["t"])
+        elif event["e"] == "send":
+            # The process ids of a run only grow.
+            replaced = min((when for pid, when in served.items() if pid > event["pid"]), default=None)
+            senders[event["n"]].append(replaced if is_stale(event) else None)
+            totals["messages sent by replaced senders"] += is_stale(event)
+        elif event["e"] == "recv" and not is_stale(event) and senders[event["n"]] and all(senders[event["n"]]):
+            is_known = not PLAN["attempts"] and harmed(nodes["receiver"], min(senders[event["n"]]) - 1, event["t"])
+            kind = "KNOWN: at a receiver that lost its state," if is_known else "WRONG:"
+            report(f"{kind} a replaced sender delivered after its successor was served (S15)", event)
 
 
 def check_ephemeral(name, record):
@@ -141,6 +160,25 @@ def check_ephemeral(name, record):
             totals["ephemeral streams finished"] += event.get("by") == "finish"
 
 
+def has_forgotten(node, record, time):
+    """Whether the node's disk was harmed, and the ends have not met since. A backlog shows no meeting."""
+    harm = max((each["t"] for each in disks[node] if record[0]["t"] <= each["t"] <= time), default=None)
+    return harm is not None and not any(
+        each["e"] == "recv"
+        and not is_stale(each)
+        and harm + LEASE + SLACK < each["called"]
+        and each["t"] < time - LEASE
+        for each in record
+    )
+
+
+def has_flowed(record, role, first, last):
+    return any(
+        each["e"] == "state" and (each["role"], each["state"]) == (role, "flowing") and first <= each["t"] <= last
+        for each in record
+    )
+
+
 def check_failures(name, record):
     spec, nodes = spec_of(name)
     both, timeout = list(nodes.values()), PLAN["stream_timeout"]
@@ -155,7 +193,16 @@ def check_failures(name, record):
         totals[f"stream errors: {code}"] += 1
         outage = longest_outage(troubles(both, BLOCKING) + absent[other[role]], opened, time)
         if code == "PeerSilentError":
-            excused = outage >= timeout - 1
+            # A sender stays with a replaced receiver that wakes before its lease has run out.
+            rivals = [
+                [each["began"], woken.get(each["pid"], END) + timeout + 2]
+                for each in events
+                if role == "receiver" and each["e"] == "failover" and each["node"] == nodes[role]
+                if woken.get(each["pid"], END) < each["began"] + LEASE
+            ]
+            excused = (
+                longest_outage(troubles(both, BLOCKING) + absent[other[role]] + rivals, opened, time) >= timeout - 1
+            )
             leases = [
                 [each["t"], min([end for _, end in down[each["node"]] if end > each["t"]] + [END]) + 3.5]
                 for node in both
@@ -176,10 +223,10 @@ def check_failures(name, record):
             excused = overlaps(sick_disks(both), time - timeout - 1, time)
         elif code == "HistoryLostError":
             excused = harmed(nodes["receiver"], record[0]["t"], time, whole=spec["saves"]) and spec["kind"] == "durable"
-        elif "state does not name" in event["text"] and harmed(nodes[other[role]], record[0]["t"], time):
-            excused = True
+        elif "state does not name" in event["text"]:
+            excused = not spec["accepts"] and has_forgotten(nodes[other[role]], record, time)
         elif code == "FencedError" and any(
-            end - begin > 0.8
+            end - begin > (LEASE - SLACK if has_flowed(record, role, opened, begin) else 0.8 - SLACK)
             and begin < time
             and end > opened - 0.1
             and overlaps(down[nodes[other[role]]] + absent[other[role]], begin - 1, time)
@@ -187,16 +234,14 @@ def check_failures(name, record):
         ):
             excused = True
             report("KNOWN: fenced with no successor, after a pause (S4)", event)
-        elif "queued again enough" in event["text"] and all(harmed(node, START, time) for node in both):
+        elif "queued again enough" in event["text"] and all(harmed(node, record[0]["t"], time) for node in both):
             excused = True
-            stuck.add(spec["name"])
+            stuck.update([spec["name"]] * (time > END - timeout - 6))
             report("KNOWN: a sender cannot flush after both ends lost state (S6)", event)
         elif code in ("PeerRestartedError", "AbortedError") and spec["kind"] == "ephemeral":
             # A sender that has failed goes on saying so for a second, also to a receiver that opens meanwhile.
-            excused = (
-                outage > timeout - 1
-                or "says: no receiver" in event["text"]
-                or any(opened - timeout <= end <= time + 0.1 for _, end in openings[other[role]].values())
+            excused = outage > timeout - 1 or any(
+                opened - timeout <= end <= time + 0.1 for _, end in openings[other[role]].values()
             )
         else:
             excused = False
@@ -271,6 +316,8 @@ def check():
     for (name,), record in by_stream.items():
         (check_ephemeral if spec_of(name)[0]["kind"] == "ephemeral" else check_durable)(name, record)
         check_failures(name, record)
+        if spec_of(name)[0]["kind"] != "ephemeral":
+            check_succession(name, record)
     moving = {
         event["stream"].split(".")[0]
         for event in events

@@ -98,6 +98,7 @@ plan = {
     "silence": args.silence,
     "group_timeout": args.group_timeout,
     "two_nics": two_nics,
+    "attempts": args.attempts,
     "one_name": args.one_name,
     "quick_exit": args.quick_exit,
     "descriptors": args.descriptors,
@@ -147,6 +148,9 @@ class Node:
     def start(self):
         record("start", node=self.name, host=self.host)
         self.started = time.monotonic()
+        if args.attempts:
+            set_round(self.name, rounds[self.name] + bool(self.env.get("ATTEMPT")))
+            self.env["ATTEMPT"] = str(rounds[self.name])
         with open(folder / "record" / f"{self.name}.stderr", "a") as errors:
             self.process = hosts[self.host].start(self.command, stderr=errors, env=self.env, start_new_session=True)
 
@@ -168,6 +172,7 @@ class Node:
 
 def add_node(host, *arguments):
     name = "-".join(map(str, arguments))
+    set_round(name, 0)
     nodes[name] = Node(name, host, [sys.executable, "-B", HERE / "node.py", folder, *arguments])
 
 

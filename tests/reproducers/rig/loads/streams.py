@@ -25,6 +25,7 @@ def add():
                 "to": address(0 if args.one_host else receiver, 7000 + receiver, f"streams-{receiver}"),
                 "saves": kind != "ephemeral" and dice.random() < 0.5,
                 "resumes": dice.choice(["state", "state", "start", "checkpoint"]) if kind != "ephemeral" else "state",
+                "accepts": kind != "ephemeral" and dice.random() < args.accepting,
                 "flushes": dice.random() < 0.5,
                 "urgent": profile == "tiny" and dice.random() < 0.5,
                 "window": dice.choice([0, 4096, 1 << 20, 16 << 20]),

@@ -41,12 +41,12 @@ class NextRound(Exception):
     pass
 
 
-def watch(events=None):
+def watch(events=None, interval=0.1, limit=0.35):
     """Records the endpoint's events, and the times at which this process did not run."""
     last, seen = time.monotonic(), 0
     while True:
-        time.sleep(0.1)
-        if time.monotonic() - last > 0.35:
+        time.sleep(interval)
+        if time.monotonic() - last > limit:
             record("late", since=last)
         last = time.monotonic()
         for event in events(seen) if events else []:

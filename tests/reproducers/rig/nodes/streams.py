@@ -13,6 +13,8 @@ import taketurns as tt
 import workload
 from nodes.common import ADDRESS, FOLDER, KEY, NODE, PLAN, NextRound, await_round, record, round_of, watch
 
+HISTORY = 8192  # A sender that repeats its messages can flush only at so many of the last.
+
 
 class End:
     """One opening of one end of a stream."""
@@ -27,6 +29,11 @@ class End:
             "durable": spec["kind"] != "ephemeral",
             "seekable": spec["kind"] == "seekable",
         }
+        if spec["accepts"]:
+            self.options["accepts_new_peer"] = True
+        if PLAN["attempts"] and self.options["durable"]:
+            peer = spec["receiver" if role == "sender" else "sender"]
+            self.options |= {"attempt": int(os.environ["ATTEMPT"]), "peer_attempt": round_of(f"streams-{peer}")}
         self.saved_path = Path("app") / f"{self.name}.{role}"
         self.stream = None
 
@@ -74,8 +81,8 @@ class End:
                     self.patiently(sender.send, data)
                     index += 1
                     if random.random() < 0.05:
-                        # A sender that repeats old messages may flush only where the receiver committed.
-                        if spec["flushes"] and spec["resumes"] == "state" and random.random() < 0.3:
+                        may_flush = spec["resumes"] == "state" or count <= HISTORY
+                        if spec["flushes"] and may_flush and random.random() < 0.3:
                             self.patiently(sender.flush)
                             self.record("acked", n=index, by="flush")
                         place = sender.acknowledged
@@ -163,12 +170,11 @@ def run_end(endpoint, spec, role):
 def run_streams(host):
     (FOLDER / "disks" / NODE / "app").mkdir(parents=True, exist_ok=True)
     os.chdir(FOLDER / "disks" / NODE)
-    endpoint = tt.Endpoint(
-        KEY,
-        f"{ADDRESS or '0.0.0.0'}:{os.environ.get('PORT', 7000 + host)}",
-        state_folder="state",
-        **PLAN["settings"][host],
-    )
+    listen = f"{ADDRESS or '0.0.0.0'}:{os.environ.get('PORT', 7000 + host)}"
+    try:
+        endpoint = tt.Endpoint(KEY, listen, state_folder="state", **PLAN["settings"][host])
+    except tt.StorageError as error:
+        return record("unopened", text=str(error))
     record("started")
     threading.Thread(target=watch, args=(endpoint.events,), daemon=True).start()
     for spec in PLAN["streams"]:
@@ -188,6 +194,6 @@ def run_streams(host):
             for status in statuses
         }
         for (role, name), status in now.items():
-            if states.get((role, name)) != status.state:
+            if states.get((role, name)) != (status.state, status.stall_cause):
                 record("state", stream=name, role=role, state=status.state, cause=status.stall_cause)
-        states = {key: status.state for key, status in now.items()}
+        states = {key: (status.state, status.stall_cause) for key, status in now.items()}
