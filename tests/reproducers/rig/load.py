@@ -30,6 +30,8 @@ def run(until, next_fault):
             if "disk" in args.faults:
                 back_up(dice.choice(list(nodes.values())))
         time.sleep(0.02)
+        if time.monotonic() - now > 0.5:  # No job can begin its next round meanwhile.
+            record("late", node="load", since=now)
 
 
 for part in PARTS:

@@ -26,6 +26,8 @@ for event in events:
         suspensions += [paused[node][-1]] * event.get("all", False)
     if kind == "resume":
         paused[node][-1][1] = time
+    if kind == "retire":  # A replaced process may have kept its streams until now.
+        late[node].append([time, time + 1.5])
     if kind == "late":
         late[node].append([event["since"], time])
     if kind == "disk":

@@ -1,6 +1,6 @@
 """Jobs of every kind must keep working wherever a path does."""
 
-from checks.faults import BLOCKING, network_faults, overlaps, troubles
+from checks.faults import BLOCKING, late, network_faults, overlaps, troubles
 from checks.record import END, PLAN, STEPS, events, job_of, report, stuck, totals
 
 
@@ -12,7 +12,7 @@ def check():
     for name, job in PLAN["jobs"].items():
         nodes = job["nodes"]
         steps = [event for event in events if event["e"] in STEPS and job_of(event) == name]
-        blocking = [[begin, end + PLAN["silence"] + 3] for begin, end in troubles(nodes, BLOCKING)]
+        blocking = [[begin, end + PLAN["silence"] + 3] for begin, end in troubles(nodes, BLOCKING)] + late["load"]
         for before, after in zip(steps, steps[1:], strict=False):
             if after["t"] - before["t"] > 3 + 2 ** job["largest"] / 5e6 and not overlaps(
                 blocking, before["t"], after["t"]

@@ -55,6 +55,7 @@ def treat(packet):
 
 
 router.lag(treat)
+fabric.sh("ip link set lag txqueuelen 500")  # On a busy machine, a longer queue would add seconds to each delay.
 if args.long_path:
     router.add("long path", "meta mark set 7")
 public = range(args.hosts)

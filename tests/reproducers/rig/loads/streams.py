@@ -63,7 +63,7 @@ def replace(victim):
         victim.env["PORT"] = "0"
     record("failover", node=victim.name, pid=old.pid, began=began)
     after(pause := duration(), lambda: (record("wake", node=victim.name, pid=old.pid), old.send_signal(signal.SIGCONT)))
-    after(pause + args.stream_timeout + 2, lambda: (old.kill(), old.wait()))
+    after(pause + args.stream_timeout + 2, lambda: (old.kill(), old.wait(), record("retire", node=victim.name)))
 
 
 def fail_over(free):
