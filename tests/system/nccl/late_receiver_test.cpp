@@ -91,17 +91,22 @@ TEST_P(LateReceiver, HoldsOnlySoManyBytesAndSlices) {
 using Exiting = PluginTest;
 
 TEST_F(Exiting, DoesNotWaitForAProxyThatNeverStops) {
+  static std::atomic<bool> has_drained = false;
   const auto carry_for_ever = [](const Bootstrap& other, std::atomic<bool>& has_begun) {
     const Net net(NCCL_PLUGIN);
     Channels channels;
     for (int i = 0; i < 4; ++i) connect_both_ways(net, other, channels);
-    for (;; has_begun = true) carry(channels, mixed_slices());
+    for (; !has_drained; has_begun = true) carry(channels, mixed_slices());
   };
   std::atomic<bool> has_begun = false;
   OtherRank other([&](const Bootstrap& first) {
-    // This runs after the plugin's handler. The leak checker cannot judge a process whose threads are in mid-call.
-    std::atexit([] { _exit(0); });
-    std::thread([&] { carry_for_ever(first, has_begun); }).detach();
+    // This runs after the plugin's handler. The leak checker comes last, and cannot judge threads that are in mid-call.
+    static std::thread proxy;
+    std::atexit([] {
+      has_drained = true;
+      proxy.join();
+    });
+    proxy = std::thread([&] { carry_for_ever(first, has_begun); });
     while (!has_begun) std::this_thread::sleep_for(1ms);
     std::exit(0);
   });
