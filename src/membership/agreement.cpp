@@ -23,7 +23,8 @@ Agreement::Agreement(int rank, int size, Standing standing)
 void Agreement::request(const Request& request) {
   assert(request.progress.passed <= request.progress.held);
   is_ready_ = true;
-  add_cuts(request.unreached);
+  add_cuts(request.unreached, Cut::Kind::probed);
+  add_cuts(request.blocked_again, Cut::Kind::recurring);
   known_.doubted |= request.doubted;
   known_.ready.set(rank_);
   known_.excluded |= request.excluded;
@@ -33,13 +34,14 @@ void Agreement::request(const Request& request) {
   known_.wanted = std::min(known_.wanted, request.newcomers);
 }
 
-void Agreement::on_rechecked(const RankSet& unreached) {
-  add_cuts(unreached);
+void Agreement::on_rechecked(const RankSet& unreached, const RankSet& mended) {
+  add_cuts(unreached, Cut::Kind::probed);
+  add_cuts(mended, Cut::Kind::mended);
   known_.rechecked.set(rank_);
 }
 
-void Agreement::add_cuts(const RankSet& unreached) {
-  for (const int rank : ranks_in(unreached)) known_.add_cut({rank_, static_cast<uint32_t>(rank)});
+void Agreement::add_cuts(const RankSet& ranks, Cut::Kind kind) {
+  for (const int rank : ranks_in(ranks)) known_.add_cut({rank_, static_cast<uint32_t>(rank), kind});
 }
 
 void Agreement::set_applicants(const std::vector<Newcomer>& applicants) {
@@ -102,6 +104,7 @@ void Agreement::lead() {
 }
 
 std::optional<Decision> Agreement::make_proposal() const {
+  if (awaits_the_lost_ && lost().any()) return std::nullopt;
   std::vector<Newcomer> newcomers = known_.applicants;
   std::erase_if(newcomers, std::mem_fn(&Newcomer::is_silent));
   const size_t wanted = (present() & ~known_.asked).any() ? 0 : known_.wanted;

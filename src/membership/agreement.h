@@ -21,7 +21,8 @@ class Agreement {
     Progress progress;
     RankSet excluded;
     uint32_t newcomers = 0;
-    RankSet unreached;  // This rank and any of these cannot both go on.
+    RankSet unreached;      // This rank and any of these cannot both go on,
+    RankSet blocked_again;  // and nor can it and these, whatever later probes show.
     /// The join has failed, and no program has asked. That counts only if no rank has joined, and is otherwise
     /// followed by the program's own request.
     bool is_provisional = false;
@@ -32,7 +33,7 @@ class Agreement {
 
   // Follow any of these with advance().
   void request(const Request& request);
-  void on_rechecked(const RankSet& unreached);
+  void on_rechecked(const RankSet& unreached, const RankSet& mended = {});
   void hear(const Knowledge& other) { known_.merge(other); }
   void exclude(const RankSet& ranks) { known_.excluded |= ranks; }
   /// This may be wrong.
@@ -43,6 +44,8 @@ class Agreement {
   void on_left(int rank) { known_.left.set(rank); }
   /// This may be wrong, and may be taken back.
   void set_lost(int rank, bool is_lost) { lost_[rank] = is_lost; }
+  /// While this is set, no proposal leaves out a rank only because it is lost.
+  void await_the_lost(bool awaits) { awaits_the_lost_ = awaits; }
   /// These are all that are asking this rank now.
   void set_applicants(const std::vector<Newcomer>& applicants);
   void stop_awaiting_newcomers() { known_.is_impatient = true; }
@@ -62,6 +65,8 @@ class Agreement {
   bool awaits_clearance() const;
   /// The ranks that have not ended, and are neither excluded nor lost.
   RankSet present() const { return all_ & ~(known_.left | known_.dead | known_.excluded | lost_); }
+  /// Those that are absent only because they are lost.
+  RankSet lost() const { return lost_ & ~(known_.left | known_.dead | known_.excluded); }
   /// Those that are present, and whose requests are still needed.
   RankSet late() const { return present() & ~(known_.progress.passed > 0 ? known_.asked : known_.ready); }
   /// Those whose next step this rank waits for.
@@ -73,7 +78,7 @@ class Agreement {
   bool is_majority(const RankSet& ranks, const RankSet& discounted) const;
   bool has_quorum() const { return is_majority(known_.voters, known_.left | known_.cleared); }
   bool has_all_votes() const { return known_.voters == present() && known_.votes == known_.voters; }
-  void add_cuts(const RankSet& unreached);
+  void add_cuts(const RankSet& ranks, Cut::Kind kind);
   RankSet rechecking() const { return present() & known_.doubted & ~known_.rechecked; }
   void lead();
   std::optional<Decision> make_proposal() const;
@@ -87,6 +92,7 @@ class Agreement {
   RankSet lost_;
   RankSet cleared_;
   RankSet bypassed_;
+  bool awaits_the_lost_ = false;
   bool is_ready_ = false;
   bool has_accepted_ = false;
   Status status_ = Status::open;

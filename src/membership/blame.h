@@ -8,7 +8,8 @@ namespace taketurns::collective {
 /// One rank's part in finding a change's cuts, in two rounds. In the first it probes the ranks of its complaints.
 ///
 /// One cut does not say which end is at fault, and it lies between hosts. So in the second round, every rank of those
-/// two hosts tries all of the other host's, and its own neighbours.
+/// two hosts tries all of the other host's, and its own neighbours. A host that passes clears the first round's
+/// failures, which a rank may have brought back from a cut that has mended.
 class Blame {
  public:
   Blame(const Roster& roster, const Charter& charter, Agreement& agreement, CutProbes& probes)

@@ -40,7 +40,7 @@ CutProbes::CutProbes(Environment& environment, const Roster& roster, const Chart
 void CutProbes::add(int rank, Test test) {
   const Trial fresh{test, roster_.transport.awake()};
   Trial& trial = trials_.try_emplace(rank, fresh).first->second;
-  if (trial.test < test && trial.verdict != Verdict::failed) trial = fresh;
+  if (trial.test < test) trial = fresh;
 }
 
 void CutProbes::on_request(int rank) {

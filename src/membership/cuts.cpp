@@ -5,6 +5,24 @@
 
 namespace taketurns::collective {
 
+namespace {
+
+/// Leaves out the cuts that either end has found mended.
+std::vector<Cut> lasting(std::vector<Cut> cuts, const Standing& standing) {
+  const auto host_of = [&](size_t rank) { return rank < standing.hosts.size() ? standing.hosts[rank] : Address(); };
+  std::set<std::pair<uint32_t, Address>> mended;
+  for (const auto& [from, to, kind] : cuts) {
+    if (kind == Cut::Kind::mended) mended.emplace(from, host_of(to));
+  }
+  std::erase_if(cuts, [&](const Cut& cut) {
+    return cut.kind != Cut::Kind::recurring &&
+           (mended.contains({cut.from, host_of(cut.to)}) || mended.contains({cut.to, host_of(cut.from)}));
+  });
+  return cuts;
+}
+
+}  // namespace
+
 RankSet without_cuts(const RankSet& voters, const std::vector<Cut>& cuts, const Standing& standing) {
   struct Party {
     RankSet opponents;
@@ -14,7 +32,7 @@ RankSet without_cuts(const RankSet& voters, const std::vector<Cut>& cuts, const 
   std::map<Address, std::set<Address>> opposing_hosts;
   const auto host_of = [&](size_t rank) { return standing.hosts.empty() ? Address() : standing.hosts[rank]; };
   RankSet kept = voters;
-  for (const auto& [from, to] : cuts) {
+  for (const auto& [from, to, kind] : lasting(cuts, standing)) {
     if (!voters[from] || !voters[to]) continue;
     parties[from].opponents.set(to);
     parties[to].opponents.set(from);

@@ -73,6 +73,18 @@ Time Gossip::last_reached(int rank) {
   return environment_.monitor.links().contact(process_of(rank)).reached;
 }
 
+bool Gossip::is_mending() {
+  const Time now = roster_.transport.awake();
+  if (agreement_.lost().none()) return false;
+  for (const int rank : ranks_in(agreement_.present() & agreement_.knowledge().ready & ~returned_)) {
+    if (!environment_.monitor.was_lately_silent(process_of(rank))) continue;
+    returned_.set(rank);
+    mending_until_ = now + PeerMonitor::kSilentAfter + roster_.transport.patience();
+  }
+  if (now < mending_until_) timer_.fire_by(mending_until_);
+  return now < mending_until_;
+}
+
 // The others warn only the witness that the charter names.
 void Gossip::clear_the_dead() {
   const Witness* const witness = environment_.monitor.witness();

@@ -22,6 +22,8 @@ class Gossip {
   void on_heard(int rank, Knowledge knowledge);
   /// Probes the rank from now on. Returns when probes last passed both ways.
   Time last_reached(int rank);
+  /// Whether a rank has just come back from a silence. The cut may have been this rank's own, so more may follow.
+  bool is_mending();
   /// Tells the agreement which dead ranks' connections have ended without a warning.
   void clear_the_dead();
   /// Puts a warning ahead of the end of this process's connections with the ranks that it has voted without.
@@ -61,6 +63,8 @@ class Gossip {
   DeadlineTimer timer_;
   std::map<int, Contact> contacts_;
   RankSet warned_;
+  RankSet returned_;
+  Time mending_until_ = Time::min();
   Knowledge latest_;
   Blob encoded_;  // It is made when `latest_` is first sent.
   uint64_t version_ = 0;

@@ -35,16 +35,23 @@ struct Newcomer {
   }
 };
 
-/// One rank has found, as it asked for the change, that it cannot reach another.
+/// What one rank has found out, during the change, about reaching another.
 struct Cut {
+  enum class Kind : uint8_t {
+    probed,
+    recurring,  // It has blocked data in an earlier generation too, so no probe disproves it.
+    mended,     // It has since exchanged data with every rank of that one's host.
+  };
+
   uint32_t from = 0;
   uint32_t to = 0;
+  Kind kind = Kind::probed;
 
   auto operator<=>(const Cut&) const = default;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.from, self.to);
-    codec.require(std::max(self.from, self.to) < kMaxRanksToChange);
+    codec(self.from, self.to, self.kind);
+    codec.require(std::max(self.from, self.to) < kMaxRanksToChange && self.kind <= Kind::mended);
   }
 };
 

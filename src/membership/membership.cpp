@@ -290,9 +290,11 @@ bool Membership::is_reached(int rank) const {
   return is_present(rank) && reached + PeerMonitor::kSilentAfter >= roster_.transport.awake();
 }
 
+// A sender that is back from a short cut is the first to find a death, and is still silent here.
 bool Membership::is_hearsay(int sender, const Error& error) const {
   if (error.code() != ErrorCode::peer_silent || error.failed_ranks().empty()) return false;
   const int blamed = error.failed_ranks().front();
+  if (blamed < roster_.size() && subscription_.seems_gone(blamed)) return false;
   const PeerState state = subscription_.state(sender);
   return blamed != sender && !has_died(blamed) &&
          (has_died(sender) || state == PeerState::lost || (state == PeerState::silent && !is_reached(sender)));

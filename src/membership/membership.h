@@ -91,7 +91,8 @@ class Membership : public Attendance {
   std::optional<Seat> seat_of(int rank) const;
   /// Whether probes have lately passed both ways.
   bool is_reached(int rank) const;
-  /// Whether the sender blames another rank for a silence, although it does not hear this one either.
+  /// Whether the sender blames another rank for a silence, although it does not hear this one either, and nothing
+  /// here bears it out.
   bool is_hearsay(int sender, const Error& error) const;
   /// Returns the failure that another rank tells of, or blames that one if it is hearsay.
   Error as_told_by(int sender, const Error& error) const;

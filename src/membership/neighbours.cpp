@@ -177,9 +177,13 @@ std::vector<int> Neighbours::unanswering() const {
   return ranks;
 }
 
-bool Neighbours::are_all_silent() const {
-  const auto was_heard = [this](int rank) { return contacts_.contains(rank) && contacts_.at(rank).is_heard; };
-  return !has_answering_contact() && std::ranges::count_if(unanswering(), was_heard) > 1;
+bool Neighbours::are_all_silent(Duration for_at_least) const {
+  const auto has_fallen_silent = [&](int rank) {
+    const auto contact = contacts_.find(rank);
+    return contact != contacts_.end() && contact->second.is_heard &&
+           monitor_.links().contact(contact->second.seat.card.id).reached + for_at_least <= roster_.transport.awake();
+  };
+  return !has_answering_contact() && std::ranges::count_if(unanswering(), has_fallen_silent) > 1;
 }
 
 bool Neighbours::refresh() {

@@ -56,7 +56,7 @@ class Neighbours {
   /// Those that are watched and silent.
   std::vector<int> unanswering() const;
   /// A rank that hears none of several neighbours is itself the likely cause, and may still be heard.
-  bool are_all_silent() const;
+  bool are_all_silent(Duration for_at_least = {}) const;
 
  private:
   enum class Heir : uint8_t { not_needed, sought, found };

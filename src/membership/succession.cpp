@@ -194,6 +194,7 @@ void Succession::review() {
     membership_.fail({ErrorCode::aborted, "a member has given the change up"});
   blame.recheck();
   const std::optional<Error> overdue = is_ready_ ? check_deadlines() : std::nullopt;
+  agreement.await_the_lost(gossip.is_mending());
   agreement.advance();
   gossip.warn_bypassed();
   limit_wait_for_clearance();
@@ -270,7 +271,8 @@ Succession::Next Succession::next() const {
   next.charter.predecessor = charter_.id;
   for (const int gone : ranks_in(decision.survivors & ballots_->agreement.knowledge().left))
     next.charter.absentees.push_back(new_rank(gone));
-  for (const auto& [from, to] : ballots_->agreement.knowledge().cuts) {
+  for (const auto& [from, to, kind] : ballots_->agreement.knowledge().cuts) {
+    if (kind == Cut::Kind::mended) continue;
     for (const uint32_t end : {from, to}) {
       if (decision.survivors[end]) next.charter.cut_before.set(new_rank(static_cast<int>(end)));
     }

@@ -45,7 +45,7 @@ std::string Membership::describe_unreached(int rank) {
 Error Membership::silence_of(int rank) const {
   const std::string own = name(roster_.rank);
   const std::string silence = to_string(roster_.silence);
-  if (neighbours_.are_all_silent()) {
+  if (neighbours_.are_all_silent(roster_.silence / 2)) {
     return {ErrorCode::peer_silent,
             fmt::format("{} is cut off: for {} it has heard neither {} nor any other", own, silence, name(rank)),
             {roster_.rank}};

@@ -45,6 +45,8 @@ class PeerMonitor {
   /// See Witness::make_room().
   void make_room();
   bool is_vacant(const Address& address, Duration silence) const;
+  /// Whether the peer is silent, or has been within the last kSilentAfter.
+  bool was_lately_silent(PeerId id) const;
 
   /// Other layers send their own messages and greetings through these.
   void set_handlers(Handlers handlers) { handlers_ = std::move(handlers); }
@@ -78,6 +80,7 @@ class PeerMonitor {
     PeerNews news;
     Time news_came = Time::min();
     Time refuted = Time::min();
+    Time last_silent = Time::min();
     bool is_mourned = false;
     bool has_rails = false;  // The witness has been told of them.
   };

@@ -75,6 +75,7 @@ bool PeerMonitor::review(Peer& peer, std::vector<Report>& reports) {
   peer.is_checked = false;
   for (Interest& interest : peer.interests) {
     const PeerState state = state_of(peer, interest);
+    if (state == PeerState::silent || state == PeerState::lost) peer.last_silent = now;
     if (state == PeerState::lost) give_up(interest.owner->silence_);
     if (std::exchange(interest.state, state) != state) reports.push_back({interest.owner, interest.member, state});
     const bool is_cut_off = is_unreachable(peer, interest);
@@ -204,6 +205,11 @@ bool PeerMonitor::is_unreachable(const Peer& peer, const Interest& interest) con
   const Time due = std::max(since, interest.watched_since) + interest.owner->silence_;
   return core_.awake() >= due &&
          (is_lost || sight_of(peer.card) == Sight::connected || last_sign_of_life(peer) + kQuickProbes >= due);
+}
+
+bool PeerMonitor::was_lately_silent(PeerId id) const {
+  const auto peer = peers_.find(id);
+  return peer != peers_.end() && peer->second.last_silent + kSilentAfter > core_.awake();
 }
 
 bool PeerMonitor::misses_probes(const Peer& peer) const {

@@ -115,6 +115,12 @@ void Subscription::mourn(int member) {
     monitor_.mourn(monitor_.peer_of(cards_[member].id), callbacks_.describe(member), "is dead or cut off");
 }
 
+bool Subscription::seems_gone(int member) const {
+  const auto entry = monitor_.peers_.find(cards_[member].id);
+  if (entry == monitor_.peers_.end()) return false;
+  return state(member) != PeerState::alive || entry->second.news.kind >= PeerNews::Kind::ended;
+}
+
 PeerState Subscription::state(int member) const {
   if (!has(member)) return PeerState::left;
   const auto entry = monitor_.peers_.find(cards_[member].id);

@@ -87,6 +87,8 @@ class Subscription {
   void mourn(int member);
 
   PeerState state(int member) const;
+  /// Whether it is silent or worse here, or there is news of its end that has yet to be reported.
+  bool seems_gone(int member) const;
   /// The first process of the whole job that has been lost since this subscription began.
   const std::optional<PeerLoss>& first_loss() const { return first_loss_; }
   void forget_first_loss() { first_loss_.reset(); }

@@ -33,7 +33,8 @@ TEST(Shrink, OfTwoRanksThatCannotReachEachOtherOneIsLeftOut) {
 void expect_blame(const ElasticJob& job, int victim) {
   for (const int host : all_but(job.size(), {victim})) {
     const std::span<const int> ranks = job.career(host).stays.at(0).failure.value().failed_ranks();
-    EXPECT_THAT(std::vector(ranks.begin(), ranks.end()), ElementsAre(victim)) << host;
+    EXPECT_THAT(std::vector(ranks.begin(), ranks.end()), ElementsAre(victim))
+        << host << ": " << job.career(host).stays[0].failure->what();
   }
 }
 
@@ -88,6 +89,21 @@ TEST_P(MendedCut, CostsNoRankOfAnotherHost) {
     job.pass(15s);
     EXPECT_EQ(check_record(job.careers), "");
     EXPECT_THAT(job.working(), testing::IsSupersetOf(all_but(job.size(), side)));
+  }
+}
+
+// The others answer it one by one, as its probes fall due.
+TEST(Shrink, ALeaderThatComesBackAtTheSilenceAwaitsTheLastOfTheOthers) {
+  for (int step = 0; step < 200; ++step) {
+    SCOPED_TRACE(step);
+    Random random(step);
+    ElasticJob job(6, 1 + step, 4s, step % 2 == 0, {.ranks_per_name = 2});
+    job.pass(1s + random.up_to(1s));
+    job.separate({0, 1});
+    job.pass(3900ms + 3ms * step);
+    job.separate({});
+    job.pass(4s);
+    EXPECT_THAT(job.working(), testing::IsSupersetOf({2, 3, 4, 5}));
   }
 }
 
@@ -198,6 +214,40 @@ TEST(Shrink, NobodyBelievesTheRanksOfADeafHost) {
   }
 }
 
+// The rank that was cut off has heard nothing for long enough, so it is the first to find the death.
+TEST(Shrink, BlamesADeathOnTheDeadThoughItsFinderWasBrieflyCutOff) {
+  for (int step = 0; step < 60; ++step) {
+    SCOPED_TRACE(step);
+    const int size = step == 5 ? 66 : 4 + step % 3;
+    ElasticJob job(size, 1 + step, 60s);
+    job.pass(1s);
+    job.separate({1});
+    job.pass(1500ms + 7ms * step);
+    job.kill(3);
+    job.pass(10ms * step);
+    job.separate({});
+    job.pass(6s);
+    expect_one_group(job, all_but(size, {3}));
+    expect_blame(job, 3);
+  }
+}
+
+TEST(Shrink, BlamesASilenceOnTheFrozenThoughAnotherWasBrieflyCutOff) {
+  for (int step = 0; step < 60; ++step) {
+    SCOPED_TRACE(step);
+    ElasticJob job(4 + step % 3, 1 + step, 10s);
+    job.pass(1s);
+    job.hosts[3].pause();
+    job.pass(8s + 15ms * step);
+    job.separate({1}, step % 2 == 0);
+    job.pass(1500ms);
+    job.separate({});
+    job.pass(8s);
+    expect_one_group(job, all_but(job.size(), {3}));
+    expect_blame(job, 3);
+  }
+}
+
 TEST(Cuts, CostAHostThatFailsWithSeveralOthersHoweverManyRanksItHas) {
   for (const uint32_t large : {3, 6}) {
     Standing standing;
@@ -209,6 +259,19 @@ TEST(Cuts, CostAHostThatFailsWithSeveralOthersHoweverManyRanksItHas) {
     EXPECT_THAT(ranks_in(without_cuts(first_ranks(large + 3), cuts, standing)),
                 ElementsAre(large, large + 1, large + 2));
   }
+}
+
+TEST(Cuts, CostNothingOnceEitherEndHasFoundThemMendedUnlessTheyRecur) {
+  using enum Cut::Kind;
+  Standing standing;
+  for (uint32_t rank = 0; rank < 6; ++rank) standing.hosts.push_back(Address::ipv4(rank / 2, 0));
+  const auto dropped = [&](const std::vector<Cut>& cuts) {
+    return ranks_in(first_ranks(6) & ~without_cuts(first_ranks(6), cuts, standing));
+  };
+  EXPECT_THAT(dropped({{0, 2}, {1, 2}, {2, 0, mended}}), IsEmpty());
+  EXPECT_THAT(dropped({{0, 2}, {0, 3, mended}}), IsEmpty());
+  EXPECT_THAT(dropped({{0, 2}, {3, 0, mended}, {2, 4, mended}}), ElementsAre(2));
+  EXPECT_THAT(dropped({{0, 2, recurring}, {2, 0, mended}}), ElementsAre(2));
 }
 
 TEST(Cuts, CostTheFewestRanksAndANewcomerBeforeAMember) {
