@@ -18,6 +18,7 @@ the backend on. But `dist.recv` gives up the GIL inside PyTorch before it gets t
 
 At the exit the backend lists Python's threads, and each of them sleeps if it is terminated with no exception. That replaces the marks which helpers and calls had to set.
 Both bindings call Python code through `python::call`, which stops the unwinding before it reaches an object.
+The tester of the clients then found it in a daemon thread that trains (`torch/exit-beside-a-daemon-that-trains-crashes`), so the functions that we hand to PyTorch go through it too.
 
 Gloo's threads cannot sleep, since its destructor joins them. So the exit gives up the GIL, and waits until each runnable thread rests or has run for 100 ms.
 That replaces a fixed sleep of 100 ms.

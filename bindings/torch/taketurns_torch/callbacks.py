@@ -129,6 +129,7 @@ def _relay_in_turn(sequence: Sequence, future: Any, origin: _Origin, relay: Any)
     if origin.needs_only_collectives:
         return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works, lambda: _done(future)),))
 
+    @extension.for_pytorch
     def pass_on_from_its_completer(_: Any) -> None:
         """If a turn may have completed it before the attachment, the callback must follow that turn on every rank."""
         is_outside_turns = origin.sources or (_origin_of(future) or origin).seen_done_by or not sequence.turns
@@ -149,6 +150,7 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
         known = future if origin else None  # The callback gets this very object, since its origin goes with it.
         exits: list[BaseException] = []
 
+        @extension.for_pytorch
         def run(done: Any) -> Any:
             try:
                 return attachment.run(callback, known or done)

@@ -126,10 +126,10 @@ def watching_the_hook(original: Callable[..., None]) -> Callable[..., None]:
                 sequence.results.append(future)
                 # DDP may skip the last bucket. Its own final wait comes after this callback.
                 if bucket.is_last() or _this_thread.nested_passes == 1:
-                    torch.autograd.Variable._execution_engine.queue_callback(sequence.end_pass)
+                    torch.autograd.Variable._execution_engine.queue_callback(extension.for_pytorch(sequence.end_pass))
             return future
 
-        original(reducer, state, hook)
+        original(reducer, state, extension.for_pytorch(hook))
         _watch_waits()
 
     return register

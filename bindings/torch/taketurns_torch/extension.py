@@ -13,9 +13,10 @@ import importlib.util
 import os
 import sysconfig
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from types import ModuleType
+from typing import Any
 
 import torch
 
@@ -35,6 +36,11 @@ def load() -> ModuleType:
     spec.loader.exec_module(module)
     exiting.leave_at_exit(module)
     return module
+
+
+def for_pytorch(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Wrap what PyTorch's C++ is to call, since that crashes if an ending Python stops a daemon thread inside."""
+    return functools.partial(load().call, function)
 
 
 def find_or_compile() -> Path:

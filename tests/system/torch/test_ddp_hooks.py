@@ -227,6 +227,8 @@ def clip_by_all_buckets(way):
         def clip(_):
             squares.append(gradients.square().sum())
             if is_last:
+                while len(squares) < count:
+                    time.sleep(0.001)
                 if way == "shared norm":
                     dist.all_reduce(torch.ones(1))
                 known.set()
@@ -234,7 +236,7 @@ def clip_by_all_buckets(way):
             known.wait() if way == "event" else norm.wait()
             return gradients.div_(sum(sorted(squares)))
 
-        gradients, is_last = bucket.buffer(), bucket.is_last()
+        gradients, is_last, count = bucket.buffer(), bucket.is_last(), bucket.index() + 1
         return dist.all_reduce(gradients, async_op=True).get_future().then(clip).then(lambda done: done.value())
 
     model = model_with(hook, find_unused_parameters=True)

@@ -87,6 +87,14 @@ def be_elsewhere_at_exit(place):
         while True:
             store.check(["key"]) if place == "before the first call" else time.sleep(0.001)
 
+    def train(hook):
+        model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1))
+        model.register_comm_hook(None, hook)
+        model(torch.ones(1)).backward()
+
+    def stay_in_a_callback(_, bucket):
+        return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(lambda _: (time.sleep(1), stay()))
+
     dist.init_process_group("taketurns")
     store, has_come, future = dist.HashStore(), threading.Event(), torch.futures.Future()
     future.add_done_callback(stay)
@@ -94,6 +102,8 @@ def be_elsewhere_at_exit(place):
     ways = {
         "before the first call": stay,
         "in a callback": lambda: future.set_result(None),
+        "in a hook": lambda: train(lambda _, bucket: stay()),
+        "after backward": lambda: train(stay_in_a_callback),
         "before a hook's collective": lambda: (native.call_before_collectives(stay), dist.barrier()),
     }
     threading.Thread(target=ways[place], daemon=True).start()
@@ -101,7 +111,9 @@ def be_elsewhere_at_exit(place):
     sys.modules["__main__"].finalizer = SlowFinalizer()
 
 
-@pytest.mark.parametrize("place", ["before the first call", "in a callback", "before a hook's collective"])
+@pytest.mark.parametrize(
+    "place", ["before the first call", "in a callback", "in a hook", "after backward", "before a hook's collective"]
+)
 def test_a_daemon_thread_may_be_anywhere_as_python_ends(place):
     ranks.run(be_elsewhere_at_exit, 1, place)
 

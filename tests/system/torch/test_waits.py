@@ -159,15 +159,19 @@ def test_a_change_without_a_fault_spares_the_others_messages_in_a_gloo_subgroup(
 
 
 def make_a_gloo_group_long_after_a_pause():
-    gloo_groups._TIME_TO_RETURN = 0
     rank, store = start(), dist.distributed_c10d._get_default_store()
     store.set(f"process {rank}", str(os.getpid()))
     dist.barrier()
     if rank == 1:
+        hear("passed")
         os.kill(os.getpid(), signal.SIGSTOP)
-    with pytest.raises(RuntimeError):
-        dist.barrier()
-    os.kill(int(store.get("process 1")), signal.SIGCONT) if rank == 0 else time.sleep(3)
+        time.sleep(3)
+    else:
+        gloo_groups._TIME_TO_RETURN = 0
+        tell("passed")
+        with pytest.raises(RuntimeError):
+            dist.barrier()
+        os.kill(int(store.get("process 1")), signal.SIGCONT)
     dist.barrier(dist.new_group(backend="gloo"))
 
 
@@ -204,7 +208,9 @@ def answer_during_a_change(server, serves_too):
             dist.send(torch.tensor([rank, 5.0]), 0, requests)
             dist.recv(reply := torch.zeros(2), 0)
             assert reply[1] == 6
+        tell(f"answered {rank}")
     if rank == 2 and not serves_too:
+        hear("answered 1")
         with pytest.raises(RuntimeError, match="shrinks or grows|shrink or grow"):
             dist.barrier(requests)
     tell("asking")

@@ -94,6 +94,9 @@ void bind_futures(pybind11::module_& module) {
         const at::ThreadLocalStateGuard guard(state);
         return python::call(function);
       });
+  module.def("call", [](pybind11::handle function, const pybind11::args& arguments) {
+    return python::apply(function, arguments);
+  });
   module.def("call_noting_sources", call_noting_sources);
   module.def("wait_for_future", wait_for_future);
 }
