@@ -51,7 +51,7 @@ A promise is **restored** if the docs state it again and the code keeps it. Othe
 | The guides came to say | Judgement |
 | --- | --- |
 | Promise 3 has one buffer's delay on top. | 0.3 said so too, but the code does not keep the bound without it: a burst of 10 kB took twice its equal share. It is now a known issue, `ShortBursts.OpenBug*`. |
-| Data moves 250 ms after a cut, unless a standby must be asked. | A bug, and new with fencing: it takes 1.07 s. It is now a known issue, `PeerIdentity.OpenBug*`, and the guide states the promise plainly again. |
+| Data moves 250 ms after a cut, unless a standby must be asked. | A bug, and new with fencing: it takes 1.07 s. It is now a known issue, `PeerIdentity.OpenBugAStandby*`, and the guide states the promise plainly again. |
 | Futures work as with Gloo, within rules. | A bug, and listed: correct programs fail with "the ranks differ". |
 | Stalls show within 1 s, except under two options. | Right. Sending fewer heartbeats is all that those options are for, and both are off by default. |
 | A delivered message comes again if the receiver has lost it. | Right. Only a stream that both ends opened as `seekable` does that, and any other fails with `history_lost`. |

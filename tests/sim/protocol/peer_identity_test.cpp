@@ -174,6 +174,19 @@ TEST_F(PeerIdentity, OpenBugAStandbyDelaysDataAfterALongCut) {
   expect_known_fault(stall > 250ms, "data moves after " + to_string(stall));
 }
 
+TEST_F(PeerIdentity, OpenBugASuccessorHearsNobodyWhileItsPredecessorAnswers) {
+  SendStream& sender = attach();
+  b.host.pause();
+  bed.run_for(1s);
+  addresses_ = {c_.host.address()};
+  bed.run_for(100ms);
+  b.host.resume();
+  const Sink& successor = c_.open_sink(kDurable);
+  bed.run_for(40s);
+  EXPECT_EQ(failure_of(sender), std::nullopt);
+  expect_known_fault(failure_of(*successor.stream) == ErrorCode::peer_silent, "the successor was never served");
+}
+
 class MovedWorker : public PeerIdentity {
  protected:
   /// The worker on `c_` has waited there in vain for a sender. It now restarts with its state on `machine`.

@@ -77,14 +77,17 @@ def check_file(name, record):
                 report(f"FAILS: a transfer failed with {code} and no fault that explains it (F2, F6)", event)
 
 
+def gains_ground(record):
+    """A transfer that only acknowledges the same bytes again, in one run after another, does not."""
+    lines = [each for each in record if each["e"] == "line" and each["t"] > CALM and each["text"].startswith("acked ")]
+    furthest = max(lines, key=lambda each: int(each["text"].split()[1]), default=None)
+    return furthest is not None and furthest["t"] > END - 3
+
+
 def check():
+    moving = {each["transfer"] for each in events if each["e"] == "ended" and each["t"] > CALM and each["status"] == 0}
     for (name, _), record in grouped("transfer", "round").items():
         check_file(name, record)
-    moving = {
-        event["transfer"]
-        for event in events
-        if (event["e"] == "ended" and event["t"] > CALM and event["status"] == 0)
-        or (event["e"] == "line" and event["t"] > END - 3 and event["text"].startswith("acked "))
-    }
+        moving.update([name] * gains_ground(record))
     for name in PLAN["transfers"].keys() - moving:
         report("HANG: a transfer stands still long after the last fault (F2)", {"t": END, "transfer": name})

@@ -7,7 +7,7 @@ import workload
 from checks.faults import BLOCKING, death_of, longest_outage, overlaps, troubles
 from checks.record import END, NEVER, PLAN, SLACK, grouped, report, totals
 
-MAX_HELD = 4 << 20  # Bytes that a connection takes before their receives are posted.
+MAX_HELD_BYTES, MAX_HELD_SLICES = 4 << 20, 1024  # What a connection takes before their receives are posted.
 
 
 def check_ring(name, attempt, record):
@@ -21,7 +21,8 @@ def check_ring(name, attempt, record):
         elif kind == "sent":
             sizes = sent[rank, event["channel"]]
             sizes.append(event["size"])
-            if sum(sizes[posted[(rank + 1) % size, event["channel"]] :]) > MAX_HELD:
+            held = sizes[posted[(rank + 1) % size, event["channel"]] :]
+            if sum(held) > MAX_HELD_BYTES or len(held) > MAX_HELD_SLICES:
                 report("LOSS: more sends were done than their receiver can hold (X6)", event)
         elif kind == "got":
             data = workload.slice_of(name, attempt, (rank - 1) % size, event["channel"], got[rank, event["channel"]])

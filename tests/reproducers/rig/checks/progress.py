@@ -12,11 +12,11 @@ def check():
     for name, job in PLAN["jobs"].items():
         nodes = job["nodes"]
         steps = [event for event in events if event["e"] in STEPS and job_of(event) == name]
-        blocking = [[begin, end + PLAN["silence"] + 3] for begin, end in troubles(nodes, BLOCKING)] + late["load"]
+        blocking = [[begin, end + PLAN["silence"] + 3] for begin, end in troubles(nodes, BLOCKING)]
         for before, after in zip(steps, steps[1:], strict=False):
-            if after["t"] - before["t"] > 3 + 2 ** job["largest"] / 5e6 and not overlaps(
-                blocking, before["t"], after["t"]
-            ):
+            held_up = sum(max(0, min(end, after["t"]) - max(begin, before["t"])) for begin, end in late["load"])
+            is_slow = after["t"] - before["t"] - held_up > 3 + 2 ** job["largest"] / 5e6
+            if is_slow and not overlaps(blocking, before["t"], after["t"]):
                 kinds = sorted(
                     {
                         each["kind"]

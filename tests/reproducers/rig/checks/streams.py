@@ -200,9 +200,10 @@ def check_failures(name, record):
                 if role == "receiver" and each["e"] == "failover" and each["node"] == nodes[role]
                 if woken.get(each["pid"], END) < each["began"] + LEASE
             ]
-            excused = (
-                longest_outage(troubles(both, BLOCKING) + absent[other[role]] + rivals, opened, time) >= timeout - 1
-            )
+            with_rivals = longest_outage(troubles(both, BLOCKING) + absent[other[role]] + rivals, opened, time)
+            excused = with_rivals >= timeout - 1
+            if excused and outage < timeout - 1:
+                report("KNOWN: a successor heard no sender, since its predecessor woke within its lease (S15)", event)
             leases = [
                 [each["t"], min([end for _, end in down[each["node"]] if end > each["t"]] + [END]) + 3.5]
                 for node in both
