@@ -58,6 +58,7 @@ void Destination::on_answered(const Address& address) {
   if (!silent_since_ && answered_ == address && (!given_ || address_ == address)) return;
   // Whatever silenced the peer may have taken the query too, and a resolver repeats that only after seconds.
   if (silent_since_ && name_.last_began() >= *silent_since_) name_.drop_lookup();
+  earlier_silence_ += clock_.now() - silent_since_.value_or(clock_.now());
   silent_since_.reset();
   if (std::exchange(answered_, address) != address) tries_others_until_ = Time::min();
   if (is_touring() && address == tour_.home && tour_.unvisited.empty()) tour_ = {};
@@ -66,9 +67,19 @@ void Destination::on_answered(const Address& address) {
 }
 
 // The flow's first lookup has only just ended, unless there was time for a second.
-void Destination::on_new_responder() {
+void Destination::on_new_responder(const Address& address, uint64_t identity) {
   aliases_.clear();
   if (answered_ || name_.lookups() > 1) responder_since_ = clock_.now();
+  std::erase_if(sightings_, [&](const Sighting& seen) {
+    if (seen.address == address && seen.responder == identity) responder_since_ = seen.since;
+    return seen.address == address || !name_.lists(seen.address);
+  });
+  if (has_name()) sightings_.push_back({address, identity, responder_since_});
+}
+
+Duration Destination::time_absent() const {
+  const Time now = clock_.now();
+  return (now - clock_.awake()) + earlier_silence_ + (now - silent_since_.value_or(now));
 }
 
 bool Destination::vouches(Time opened, Duration patience) {
@@ -85,6 +96,7 @@ bool Destination::vouches(Time opened, Duration patience) {
     if (std::exchange(stream_waits_until_, now + kLookupInterval.second) <= now) search_.set_now();
     return false;
   }
+  if (is_visiting()) return true;  // Only inquiries are made there.
   if (name_.asked_as_of() < doubted_at_ && now - doubted_at_ < patience) return false;
   if (tour_.phase == Tour::Phase::owed) begin_tour();
   if (is_touring() && !is_visiting()) return false;
@@ -92,8 +104,8 @@ bool Destination::vouches(Time opened, Duration patience) {
   return name_.last_ended() >= opened || now - name_.last_began() >= std::min(patience, kPatienceWithKnownResponder);
 }
 
-void Destination::visit_others() {
-  if (!is_touring()) tour_ = {Tour::Phase::owed, answered_};
+void Destination::visit_others(Duration stale) {
+  if (!is_touring() || tour_.absent_before <= stale) tour_ = {Tour::Phase::owed, answered_, {}, time_absent()};
 }
 
 void Destination::begin_tour() {
@@ -194,6 +206,7 @@ void Destination::take_lookup(Time now) {
     poll_interval_ = kPollInterval.first;
   }
   if (!name_.take_result(now)) return;
+  if (is_touring() && !name_.lists(tour_.home)) tour_ = {};
   next_lookup_ = now + lookup_interval_;
   lookup_interval_ = std::min(2 * lookup_interval_, kLookupInterval.second);
 }

@@ -28,13 +28,16 @@ class Destination {
   /// The flow's session is at this address, and has been answered.
   void on_answered(const Address& address);
   /// Call this before on_answered() if the session is with another endpoint than the last one.
-  void on_new_responder();
+  void on_new_responder(const Address& address, uint64_t identity);
 
   /// The same responder is back after a long absence. The name vouches for it once a new lookup has ended.
   void doubt() { doubted_at_ = clock_.now(); }
+  /// The total time for which this process has been frozen, or its peer silent.
+  Duration time_absent() const;
   /// After that lookup, each of the name's other addresses is visited first, since a standby may have taken over.
-  /// The flow stays with one that answers until try_others().
-  void visit_others();
+  /// The flow stays with one that answers until try_others(). A tour that is under way serves, unless it began at
+  /// or before the time_absent() `stale`.
+  void visit_others(Duration stale);
   /// The session's own responder has answered at this address, so no standby is there.
   void on_same_responder(const Address& address);
   /// Whether the name lists this address, and the session's responder is not known to be there.
@@ -76,9 +79,17 @@ class Destination {
     Phase phase = Phase::none;
     std::optional<Address> home;
     std::vector<Address> unvisited;
+    Duration absent_before{};
   };
 
-  bool is_touring() const { return tour_.phase == Tour::Phase::under_way && name_.lists(tour_.home); }
+  /// The last responder at one of the name's addresses.
+  struct Sighting {
+    Address address;
+    uint64_t responder = 0;
+    Time since;
+  };
+
+  bool is_touring() const { return tour_.phase == Tour::Phase::under_way; }
   void begin_tour();
   void continue_tour(Time now);
   bool is_searching() const;
@@ -101,6 +112,8 @@ class Destination {
   Time stream_waits_until_ = Time::min();
   Time tries_others_until_ = Time::min();
   Tour tour_;
+  std::vector<Sighting> sightings_;
+  Duration earlier_silence_{};
   std::optional<Time> stranger_since_;  // At address().
   Duration poll_interval_{};
   Duration lookup_interval_{};

@@ -319,7 +319,7 @@ void OutboundFlow::begin(FlowSession& session, FlowTransport transport, const No
   hello_rail_.reset();
   requests_.clear();
   hello_schedule_.reset();
-  if (std::exchange(responder_, responder) != responder) destination_.on_new_responder();
+  if (std::exchange(responder_, responder) != responder) destination_.on_new_responder(session.peer(), responder);
   destination_.on_answered(session.peer());
   outboxes_.for_each([](Outbox& outbox) { outbox.on_new_session(); });
   closed_senders_.repeat_soon();

@@ -31,7 +31,7 @@ class OutboundFlow final : public StreamFlow {
   }
   bool may_offer(Duration age, Duration patience) override;
   void doubt_name() override { destination_.doubt(); }
-  void visit_standbys() override { destination_.visit_others(); }
+  void visit_standbys(Duration stale) override { destination_.visit_others(stale); }
   /// Whether this is the flow's own Hello, which something at the peer's address has sent back.
   bool is_echo(const HandshakePacket& hello, const Address& from) const;
   /// Whether this endpoint has answered a Hello of its own that was meant for another.

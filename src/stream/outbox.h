@@ -126,6 +126,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void rebind();
   /// If this end has lost its lease, has the name resolved again before the next Offer, and returns true.
   bool doubts_name();
+  void renew_stale_doubt();
   bool is_at_a_standby() const;
   void inquire();
   bool admit(const Answer& answer);
@@ -203,7 +204,8 @@ class Outbox final : public SendStream, public StreamEnd {
 
   uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
   std::optional<Address> attached_at_;
-  bool has_doubted_name_ = false;  // This is cleared by each Answer.
+  // Destination::time_absent() when it heard its receiver again, and asked for a tour. Each Answer clears it.
+  std::optional<Duration> absent_at_doubt_;
   bool was_invited_elsewhere_ = false;
   std::optional<Address> misdirection_;
   std::optional<Error> reported_failure_;  // The receiver's Reset.

@@ -59,7 +59,7 @@ void Outbox::on_frame(const Answer& answer) {
   answer_ = answer;
   responder_ = flow_.responder();
   attached_at_ = peer();
-  has_doubted_name_ = false;
+  absent_at_doubt_.reset();
   age_at_answer_ = fence_.age();
   linger_until_.reset();
   receiver_has_left_ = false;
@@ -142,11 +142,20 @@ void Outbox::on_frame(const Status& status) {
 // The receiver may have been away and replaced too. The two would vouch for each other, so only the name can tell.
 bool Outbox::doubts_name() {
   if (!flow_.destination().has_name() || !fence_.lease().was_lost(liveness_.unserved())) return false;
+  if (absent_at_doubt_) return true;
   flow_.doubt_name();
-  if (flow_.responder() != responder_ || std::exchange(has_doubted_name_, true)) return true;
-  flow_.visit_standbys();
-  liveness_.excuse_silence();
+  if (flow_.responder() != responder_) return true;
+  absent_at_doubt_ = flow_.destination().time_absent();
+  flow_.visit_standbys(*absent_at_doubt_ - kLease);
+  if (has_answer() || flow_.is_answered()) liveness_.excuse_silence();
   return true;
+}
+
+// What the name and the standbys have said before another such absence counts for nothing.
+void Outbox::renew_stale_doubt() {
+  if (!absent_at_doubt_ || flow_.destination().time_absent() - *absent_at_doubt_ < kLease) return;
+  absent_at_doubt_.reset();
+  doubts_name();
 }
 
 // A Status shows life only as far as heartbeats and data get through to the receiver. Its silence includes any time for

@@ -82,7 +82,7 @@ void Outbox::request_soon() {
 
 // The flow's session is with another process than this stream's receiver, which may still run. The flow will go back.
 bool Outbox::is_at_a_standby() const {
-  if (flow_.destination().is_visiting()) return !has_doubted_name_;
+  if (flow_.destination().is_visiting()) return !absent_at_doubt_;
   return !durable_ && attached_at_ && flow_.responder() != responder_ &&
          flow_.destination().may_lead_to_another(*attached_at_);
 }
@@ -95,10 +95,11 @@ void Outbox::send_request() {
   linger();
   if (is_over() && !telling_until_) return;
   const Time now = context_.clock.now();
+  renew_stale_doubt();
   const bool may_ask = has_answer() || (flow_.may_offer(fence_.age(), timeout_ / 4) && !is_at_a_standby());
   // The receiver must not take the wait for the name for this end's silence. And only a request shows that a silent
   // session works again.
-  const bool keeps_receiver_waiting = has_doubted_name_ && flow_.responder() == responder_;
+  const bool keeps_receiver_waiting = absent_at_doubt_ && flow_.responder() == responder_;
   if (!may_ask && (keeps_receiver_waiting || !flow_.is_answered())) inquire();
   FrameWriter frames;
   if (may_ask && !has_answer()) {

@@ -137,6 +137,12 @@ class ReplacedPair : NamedPeer {
       if (other == c_.host.address() || random.chance(0.6))
         addresses_.insert(addresses_.begin() + random.below(addresses_.size() + 1), other);
     }
+    if (random.chance(0.5)) {  // The absence then interrupts the tour that follows this one.
+      a.host.pause();
+      bed.run_for(4s);
+      a.host.resume();
+      bed.run_for(random.up_to(4s));
+    }
     if (random.chance(0.5)) a.host.pause();
     bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
     b.host.pause();

@@ -339,6 +339,32 @@ TEST_F(CutOfTheNameServer, FailsNoEndWhileStandbysAreAsked) {
   EXPECT_NE(time_to_deliver(sender_, sink_), kForever);
 }
 
+TEST_F(CutOfTheNameServer, CostsOneWaitForThatServerHoweverManyStandbysThereAre) {
+  addresses_ = {b.host.address(), c_.host.address(), bed.add_machine().host.address()};
+  cut_both_ways();
+  bed.run_for(2s);
+  bed.filter = nullptr;
+  ASSERT_NE(time_to_deliver(sender_, sink_), kForever);
+  cut_for(4s);
+  EXPECT_LT(time_to_deliver(sender_, sink_, 30s), 10s);
+}
+
+TEST_F(PeerIdentity, ATourThatAFailoverBrokeOffDoesNotComeBack) {
+  SendStream& sender = attach();
+  bed.run_for(100ms);
+  addresses_.push_back(c_.host.address());
+  const Sink& standby = c_.open_sink(kDurable);
+  cut_both_ways();
+  bed.run_for(4s);
+  bed.filter = nullptr;
+  ASSERT_NE(bed.run_until([&] { return sender.status().peer == c_.host.address(); }), kForever);
+  b.host.kill();
+  addresses_ = {c_.host.address()};
+  ASSERT_NE(time_to_deliver(sender, standby), kForever);
+  addresses_.push_back(b.host.address());
+  EXPECT_LT(time_to_deliver(open_by_name({}, "later"), c_.open_sink({}, "later")), 100ms);
+}
+
 class OneWayCut : public PeerIdentity, public testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(, OneWayCut, testing::Bool(), [](auto& test) { return test.param ? "Reopened" : "Kept"; });
