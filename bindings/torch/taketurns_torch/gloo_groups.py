@@ -33,17 +33,17 @@ class Connections:
     def __init__(self, groups: list[Any]) -> None:
         self._idle = [_checkers[group] for group in groups if group in _checkers]
         with_gloo = [group for group in groups if "cpu:gloo" in c10d._world.pg_backend_config.get(group, "")]
-        self._last_busy = dict.fromkeys(with_gloo, time.monotonic())
+        self._idle_since: dict[Any, float | None] = dict.fromkeys(with_gloo)
 
     def release(self, has_fault: bool) -> None:
         """Only a fault justifies cutting a call short."""
         while self._idle:
             _disconnect(self._idle.pop())
-        for group in list(self._last_busy):
-            if not extension.load().is_done_with_gloo(group.group_name):
-                self._last_busy[group] = time.monotonic()
-            if has_fault or time.monotonic() - self._last_busy[group] > _TIME_TO_DELIVER:
-                del self._last_busy[group]
+        for group, since in list(self._idle_since.items()):
+            now, is_idle = time.monotonic(), extension.load().is_done_with_gloo(group.group_name)
+            self._idle_since[group] = (since or now) if is_idle else None
+            if has_fault or (is_idle and now - (since or now) > _TIME_TO_DELIVER):
+                del self._idle_since[group]
                 _disconnect(group._get_backend(torch.device("cpu")))
 
 

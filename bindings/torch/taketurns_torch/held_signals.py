@@ -122,7 +122,7 @@ def _await_collectives() -> None:
         while not _held.has_callback_ended() and time.monotonic() < end:
             time.sleep(_STEP / 10)
         _held.has_callback_ended = lambda: True
-    _await_lent_tensors()
+        _await_lent_tensors()
 
 
 def _await_lent_tensors() -> None:
