@@ -161,23 +161,24 @@ def wait_in_every_way():
         "destroy": lambda _: dist.destroy_process_group(),
     }
     for name, way in ways.items():
-        began, second = threading.Event(), torch.ones(200, 200).t()
+        began, second, threads, works = threading.Event(), torch.ones(200, 200).t(), [], []
         calls_before = count_calls() + 1 + ("barrier" in name)
 
-        def average(future, began=began, second=second, calls_before=calls_before):
+        def average(future, began=began, second=second, calls_before=calls_before, threads=threads, works=works):
+            threads.append(threading.current_thread())
             began.set()
             time.sleep(0.7)
             future.value()[0].div_(2)
             while count_calls() < calls_before:
                 time.sleep(0.01)
-            dist.all_reduce(second, async_op=True)
+            works.append(dist.all_reduce(second, async_op=True))
 
         with ThreadPoolExecutor(1) as attacher:  # On rank 1 the callback may run at once, and must follow the barrier.
             attached = attacher.submit(attach_in_time, name, average, first := torch.ones(1))
             began.wait()
             way(None if "barrier" in name else attached.result()[0])
-            if rank == 1:
-                attached.result()
+            if rank == 1 and "barrier" in name and threads == [attacher.submit(threading.current_thread).result()]:
+                works[0].wait()  # The callback was a plain call of that thread, so the barrier does not cover its sum.
             assert first == 1, name
             assert name in ("wait", "poll") or second.min() == 2, name
 
