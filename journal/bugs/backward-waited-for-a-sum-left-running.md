@@ -14,19 +14,21 @@ The end of the pass waited for all of the hook's callbacks, since any may start 
 
 ## Fix
 
-The wait has moved to whatever could race with them: the thread's next collective, another model's callbacks, a signal handler, a change, and leaving.
-So the order of the collectives is the one that it was.
+None. This is **still open**.
 
 ## Cost
 
-The next collective waits for the sum, in whatever group it is. If its caller holds a lock that the callback needs, it goes on after 3 s, and later passes wait as before.
-They also do if several models have hooks, or if `backward()` runs on another thread than the main one.
+None.
 
 ## Test
 
-`test_backward_does_not_wait_for_a_sum_that_the_hook_has_left_running` and `test_nothing_overtakes_the_callback_of_a_sum_that_was_left_running`.
+`test_backward_does_not_wait_for_a_sum_that_the_hook_has_left_running` is expected to fail.
 
 ## Tried and failed
 
 Leaving the callback with nothing waiting for it let its collective race with the next, and tore checkpoints
 (`torch/callback-that-a-hook-left-running-is-unordered`, `torch/handler-runs-beside-a-callback-left-running`).
+
+The second try moved the wait to whatever could race: the thread's next collective, a signal handler, a change and leaving. It passed those scripts, and was undone too. The tester of the fixes showed two wrong answers
+(`torch/side-sum-leaves-a-buckets-callback-unrun`, `torch/handler-runs-inside-a-call-behind-a-left-callback`) and two needless failures (`torch/left-callback-is-overtaken`, `torch/left-turn-makes-the-next-hook-differ`).
+Whether a callback is left depends on timing, and so differs between the ranks. Lost overlap is the lesser harm.

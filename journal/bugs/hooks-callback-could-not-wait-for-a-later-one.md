@@ -14,17 +14,20 @@ All of a model's callbacks ran on one thread.
 
 ## Fix
 
-As for other callbacks, the next one begins when one waits for a future that a later one may complete, or has run for half a second without communicating.
-Their collectives keep their order, unless all earlier callbacks have waited for 30 s.
+Once a callback has waited for a program's own future for 30 s, the later ones begin on another thread. If one of them completes that future, that proves the need, and later steps do not wait.
+Their collectives may pass a waiting callback, since labels guard those. Messages and other backends' calls may not.
+
+A wait by other means than a future is **still open**.
 
 ## Cost
 
-If the last callback must communicate before the others can go on, the first step takes those 30 s.
+The first step takes those 30 s.
 
 ## Test
 
-`test_a_callback_may_wait_for_that_of_a_later_bucket` and `test_callbacks_that_pass_a_slow_one_still_communicate_after_it`.
+`test_a_callback_may_wait_for_that_of_a_later_bucket` and `test_callbacks_that_pass_a_waiting_one_still_send_after_it`. `test_a_callback_may_use_an_event_to_wait_for_a_later_bucket` is expected to fail.
 
 ## Tried and failed
 
-Nothing.
+Passing any callback after half a second, as outside hooks, also served events. It swapped two buckets' messages, and took a pause of the process for a wait
+(`torch/hooks-callbacks-mix-their-messages`, `torch/pause-reorders-a-hooks-callbacks`).

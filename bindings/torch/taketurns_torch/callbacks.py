@@ -17,8 +17,8 @@ from typing import Any
 import torch
 from torch._C._distributed_c10d import Work
 
-from . import ddp_hooks, extension
-from .runner import is_in_an_action, making_way
+from . import ddp_hooks, extension, runner
+from .runner import is_in_an_action
 from .turns import Sequence, Turn, finish
 
 _MAX_NAME = 20  # So that a collective's label has room for the rest.
@@ -71,7 +71,9 @@ def _seen_done(origin: _Origin) -> _Origin:
 def _noting_completion(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def set_result(self: Any, result: Any) -> None:
-        if not is_in_an_action():
+        if is_in_an_action():
+            runner.note_completion(self)
+        else:
             _set_origin(self, _seen_done(_Origin()))
         original(self, result)
 
@@ -127,7 +129,7 @@ def _relay_in_turn(sequence: Sequence, future: Any, origin: _Origin, relay: Any)
         relay.set_result(None)
 
     if origin.needs_only_collectives:
-        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works, lambda: _done(future)),))
+        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works),))
 
     @extension.for_pytorch
     def pass_on_from_its_completer(_: Any) -> None:
@@ -186,7 +188,7 @@ def _awaiting_sources(original: Callable[..., Any]) -> Callable[..., Any]:
             return original(future)
         finish(origin.may_need)
         may_need_a_later_turn = is_in_an_action() and origin.may_need_a_turn() and not _done(future)
-        with making_way() if may_need_a_later_turn else contextlib.nullcontext():
+        with runner.waiting_for(future, _done) if may_need_a_later_turn else contextlib.nullcontext():
             value = extension.load().wait_for_future(original, future, origin.sources)
         if ddp_hooks.current_sequence():
             _set_origin(future, _seen_done(origin))

@@ -122,11 +122,9 @@ def watching_the_hook(original: Callable[..., None]) -> Callable[..., None]:
                 (future := torch.futures.Future()).set_result(bucket.buffer())
             elif torch._C._current_autograd_node() is None:
                 sequence.finish()  # A static graph's first buckets come after the pass, and none may be the last.
-            else:
-                sequence.results.append(future)
-                # DDP may skip the last bucket. Its own final wait comes after this callback.
-                if bucket.is_last() or _this_thread.nested_passes == 1:
-                    torch.autograd.Variable._execution_engine.queue_callback(extension.for_pytorch(sequence.end_pass))
+            elif bucket.is_last() or _this_thread.nested_passes == 1:  # DDP may skip the last bucket.
+                end_pass = extension.for_pytorch(sequence.end_pass)
+                torch.autograd.Variable._execution_engine.queue_callback(end_pass)  # Before DDP's final wait.
             return future
 
         original(reducer, state, extension.for_pytorch(hook))

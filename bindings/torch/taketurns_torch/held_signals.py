@@ -40,7 +40,6 @@ class _Held:
     holds: int = 0
     thread: int | None = threading.main_thread().ident  # The one that holds them.
     first_ctrl_c: float = 0.0
-    has_callback_ended: Callable[[], bool] = lambda: True  # See hold_until().
     stalled_call: int = 0  # The number of the last one that a handler has stopped waiting for.
 
 
@@ -82,11 +81,6 @@ def hold() -> Iterator[None]:
         _release()
 
 
-def hold_until(has_callback_ended: Callable[[], bool]) -> None:
-    """For a callback that follows a collective, but runs where the backend does not see it."""
-    _held.has_callback_ended = has_callback_ended
-
-
 def _release() -> None:
     """The program stands still meanwhile, so that the handlers keep their place among its calls."""
     if not _held.handlers or _held.holds:
@@ -116,16 +110,6 @@ def _run_handlers() -> None:
 
 def _await_collectives() -> None:
     """It also begins the detours of posted receives, which the caller must end."""
-    _await_lent_tensors()
-    if not _held.has_callback_ended():
-        end = time.monotonic() + _MAX_STALL
-        while not _held.has_callback_ended() and time.monotonic() < end:
-            time.sleep(_STEP / 10)
-        _held.has_callback_ended = lambda: True
-        _await_lent_tensors()
-
-
-def _await_lent_tensors() -> None:
     native, stall = extension.load(), 0.0
     patience = _MAX_STALL + native.length_of_recent_wait()  # A rank that was late may be as late again.
     if not (lent := native.await_lent_tensors(_held.stalled_call, _STEP)):
@@ -137,7 +121,7 @@ def _await_lent_tensors() -> None:
         stall += _STEP
         if may_move > 0 and (progress := native.bytes_moved() - moved) >= _MIN_PROGRESS:
             stall, moved, may_move = 0.0, moved + progress, may_move - progress
-    _held.stalled_call, _held.has_callback_ended = lent.last_call, lambda: True
+    _held.stalled_call = lent.last_call
     text = "taketurns: a signal handler runs beside a collective that has stalled; its tensors may change"
     logging.getLogger(__package__).warning(text)
 

@@ -9,20 +9,19 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
+from typing import Any
 
 import torch
 
-_MAX_RUN = 0.5  # Seconds, as for any other callback.
-_PATIENCE = 30.0  # An action that waits for so long is taken to need a later one's collective.
+_PATIENCE = 30.0  # Seconds. An action that waits for a future for so long is taken to need a later one.
 
 
 @dataclasses.dataclass(eq=False)
 class _Run:
     runner: Runner
-    is_due: Callable[[], bool]
-    has_communicated: bool = False
-    first_seen: float | None = None  # By pass_a_slow_action().
-    waits_since: float | None = None
+    awaited: Any = None  # A future that a later action may have to complete.
+    is_waiting: Callable[[], bool] = lambda: False
+    waited: float = 0.0
 
 
 class _ThreadState(threading.local):
@@ -38,30 +37,25 @@ class Runner:
         self._lock = threading.Lock()
         self._leading: _Run | None = None
         self._passed: list[_Run] = []  # Those that have made way, and have not ended.
-        self._patience = _PATIENCE
+        self._has_needed_a_later_action = False
         weakref.finalize(self, self._queue.put, None).atexit = False
         self._start_a_thread()
 
-    def add(self, action: Callable[[], None], is_due: Callable[[], bool]) -> None:
-        """Until `is_due`, the action only waits for its future."""
-        self._queue.put((action, _Run(self, is_due)))
+    def add(self, action: Callable[[], None]) -> None:
+        self._queue.put((action, _Run(self)))
 
-    def pass_a_slow_action(self) -> None:
-        """Call it again and again during a wait. The action may need a later one by other means than a future."""
-        if (run := self._leading) and not run.has_communicated and run.is_due():
-            run.first_seen = run.first_seen or time.monotonic()
-            if time.monotonic() - run.first_seen > _MAX_RUN:
+    def note_time(self, seconds: float) -> None:
+        """Call it again and again during a wait for an action. Unlike a clock, that counts no pause of the process."""
+        if (run := self._leading) and run.is_waiting():
+            run.waited += seconds
+            if run.waited > _PATIENCE:
                 self._make_way(run)
 
-    def await_earlier_actions(self) -> None:
-        """An action calls this before each collective, so that those keep their order."""
+    def await_earlier_actions(self, *, may_pass: bool) -> None:
+        """An action calls this before it communicates. It may pass those that are still waiting."""
         run = _this_thread.run
-        assert run
-        run.has_communicated, run.waits_since = True, None
-        while earlier := (passed := list(self._passed))[: passed.index(run) if run in passed else None]:
-            now = time.monotonic()
-            if all(now - (each.waits_since or now) > self._patience for each in earlier):
-                self._patience = 0.0
+        while earlier := (passed := list(self._passed))[: passed.index(run) if run and run in passed else None]:
+            if may_pass and all(each.is_waiting() for each in earlier):
                 return
             time.sleep(0.001)
 
@@ -69,7 +63,6 @@ class Runner:
         threading.Thread(target=_serve, args=(self._queue,), name="taketurns-hooks", daemon=True).start()
 
     def _make_way(self, run: _Run) -> None:
-        run.waits_since = time.monotonic()
         with self._lock, contextlib.suppress(RuntimeError):  # An ending Python starts no threads.
             if self._leading is run:
                 self._start_a_thread()
@@ -101,12 +94,21 @@ def is_in_an_action() -> bool:
 
 
 @contextlib.contextmanager
-def making_way() -> Iterator[None]:
+def waiting_for(future: Any, is_done: Callable[[Any], bool]) -> Iterator[None]:
     """For an action's wait that a later one may have to end."""
     run = _this_thread.run
     assert run
-    run.runner._make_way(run)
+    run.awaited, run.is_waiting, run.waited = future, lambda: not is_done(future), 0.0
+    if run.runner._has_needed_a_later_action or run.runner._passed:
+        run.runner._make_way(run)
     try:
         yield
     finally:
-        run.waits_since = None
+        run.awaited, run.is_waiting = None, lambda: False
+
+
+def note_completion(future: Any) -> None:
+    """An action calls this for each future that it completes."""
+    run = _this_thread.run
+    if run and any(each.awaited is future for each in list(run.runner._passed)):
+        run.runner._has_needed_a_later_action = True

@@ -53,17 +53,10 @@ class RunningHook:
 class Turn:
     """One callback's place in a Sequence."""
 
-    def __init__(
-        self,
-        action: Callable[[], None],
-        works: tuple[weakref.ref[Any], ...],
-        is_due: Callable[[], bool],
-        runner: Runner,
-    ) -> None:
+    def __init__(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...], runner: Runner) -> None:
         self.action = action
         self.runner = weakref.ref(runner)
         self.trainer = _this_thread.trainer
-        self.is_due = is_due  # Whether its future is done.
         self._works = works
         self.may_communicate = threading.Event()
         self.is_cancelled = False
@@ -85,7 +78,6 @@ class Turn:
             self.action()
         finally:
             native.call_before_collectives(None)
-            self.is_due = lambda: True
             del self.action  # These hold tensors, and may hold the model.
             _unfinished.discard(self)
             self.until_ended.release()
@@ -100,8 +92,6 @@ class _Trainer:
     def __init__(self) -> None:
         self.sequences: weakref.WeakSet[Sequence] = weakref.WeakSet()  # Those to which it has added.
         self.ending: Sequence | None = None  # The one that it waits for at the end of backward().
-        # Another thread may end, and leave the next collective to the main one.
-        self.may_leave_turns = threading.current_thread() is threading.main_thread()
 
 
 class Sequence:
@@ -110,31 +100,21 @@ class Sequence:
     def __init__(self) -> None:
         self.turns: collections.deque[Turn] = collections.deque()  # Those that nobody has waited for.
         self.running_hook: RunningHook | None = None
-        self.results: list[Any] = []  # The futures that the hook has returned in this pass.
         self._trainer = _Trainer()
         self._groups: frozenset[str] = frozenset()  # Those that the callbacks have used.
         self._own_groups: set[str] = set()  # Nothing else had used these, so nothing can race with them.
         self._places_of_waits: set[_Place] = set()
         self._patience_with_other_models = _STALLED_SLICES
 
-    @property
-    def has_communicated(self) -> bool:
-        return bool(self._groups)
-
     @functools.cached_property
     def _runner(self) -> Runner:
         return Runner()
 
-    def add(
-        self,
-        action: Callable[[], None],
-        works: tuple[weakref.ref[Any], ...] = (),
-        is_due: Callable[[], bool] = lambda: True,
-    ) -> Turn:
+    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = ()) -> Turn:
         self._trainer = _this_thread.trainer
         self._trainer.sequences.add(self)
-        self.turns.append(turn := Turn(action, works, is_due, self._runner))
-        self._runner.add(functools.partial(turn.run, self._await_permission), is_due)
+        self.turns.append(turn := Turn(action, works, self._runner))
+        self._runner.add(functools.partial(turn.run, self._await_permission))
         return turn
 
     def finish(self, is_needed: Callable[[Turn], bool] = lambda _: True) -> None:
@@ -143,7 +123,6 @@ class Sequence:
         if not (due := [self.turns.popleft() for _ in range(count)]):
             return
         with held_signals.hold():
-            _await_left_turn()
             for turn in due:
                 turn.may_communicate.set()
             for turn in due:
@@ -152,29 +131,14 @@ class Sequence:
     def end_pass(self) -> None:
         try:
             self._trainer.ending = self
-            may_leave = self._trainer.may_leave_turns and len(self._trainer.sequences) == 1
-            self._finish_for_results() if may_leave else self.finish()
+            self.finish()
         finally:
-            self.results.clear()
             self._trainer.ending = None
-
-    def _finish_for_results(self) -> None:
-        """Leaves the turns of a collective that the hook has left running, if DDP does not need them."""
-        if _this_thread.left not in self.turns:  # Another model's.
-            _await_left_turn()
-        for turn in self.turns:
-            turn.may_communicate.set()
-
-        def may_leave() -> bool:
-            return not self.turns[0].is_due() and all(result.done() for result in self.results)
-
-        while self.turns and _await_end(self.turns[0], may_leave):
-            self.turns.popleft()
-        if self.turns:
-            _leave(self.turns[-1], self)
 
     def _await_permission(self, turn: Turn, group: str) -> None:
         """A wrong guess here cannot mix data up, since the collectives have labels."""
+        if not group:  # Nothing labels this call.
+            return self._runner.await_earlier_actions(may_pass=False)
         if group not in self._groups and (ours := extension.load().group_named(group)) and ours.calls() <= 1:
             self._own_groups.add(group)
         self._groups |= {group}
@@ -188,7 +152,7 @@ class Sequence:
                 turn.may_communicate.set()
         if turn.is_cancelled:
             raise RuntimeError("taketurns: backward() has raised, so its callbacks start no collectives")
-        self._runner.await_earlier_actions()
+        self._runner.await_earlier_actions(may_pass=True)
 
     def _step(self) -> float:
         return _SHORT_SLICE if self._places_of_waits or not self._patience_with_other_models else _SLICE
@@ -213,61 +177,22 @@ class Sequence:
 class _ThreadState(threading.local):
     def __init__(self) -> None:
         self.trainer = _Trainer()
-        self.left: Turn | None = None  # The last turn that a backward pass has not waited for.
 
 
 _this_thread = _ThreadState()
 
 
-def _await_end(turn: Turn, may_leave: Callable[[], bool] | None = None) -> bool:
-    """Returns whether it has ended."""
+def _await_end(turn: Turn) -> None:
     try:
-        while not turn.has_ended and not (may_leave and may_leave()):
-            if turn.until_ended.acquire(timeout=_SHORT_SLICE * 5 if may_leave else _SLICE):
-                turn.until_ended.release()
-            elif runner := turn.runner():
-                runner.pass_a_slow_action()
+        while not turn.until_ended.acquire(timeout=_SLICE):
+            if turn.has_ended:  # A Ctrl-C has kept another wait from giving the lock back.
+                return
+            if runner := turn.runner():
+                runner.note_time(_SLICE)
+        turn.until_ended.release()
     except KeyboardInterrupt:
         interrupts.abort_busy_groups()
         raise
-    return turn.has_ended
-
-
-def _leave(turn: Turn, sequence: Sequence) -> None:
-    """Whatever would race with it waits instead: this thread's next collective, other turns, and signal handlers."""
-    _this_thread.left = turn
-    extension.load().call_before_collectives(functools.partial(_precede, turn, weakref.ref(sequence)))
-    held_signals.hold_until(lambda: turn.has_ended)
-
-
-def _precede(turn: Turn, sequence: weakref.ref[Sequence], group: str) -> None:
-    """The caller may hold a lock that the callback needs. One that has never communicated is then passed."""
-    last_undue = time.monotonic()
-
-    def is_stuck() -> bool:
-        nonlocal last_undue
-        if not turn.is_due() or not (owner := sequence()) or owner.has_communicated:
-            last_undue = time.monotonic()
-        return time.monotonic() - last_undue > _STALLED_SLICES * _SLICE
-
-    with held_signals.hold():
-        if _await_end(turn, is_stuck if group else None):
-            _forget_left_turn()
-        else:
-            _this_thread.trainer.may_leave_turns = False
-            extension.load().call_before_collectives(lambda group: None if group else _await_left_turn())
-
-
-def _await_left_turn() -> None:
-    if _this_thread.left is not None:
-        _await_end(_this_thread.left)
-        _forget_left_turn()
-
-
-def _forget_left_turn() -> None:
-    if _this_thread.left is not None:
-        _this_thread.left = None
-        extension.load().call_before_collectives(None)
 
 
 def others_that_follow(work: Any) -> list[Turn]:
@@ -296,5 +221,4 @@ def cancel_all() -> None:
             turn.may_communicate.set()
 
 
-os.register_at_fork(after_in_child=_forget_left_turn)
 os.register_at_fork(after_in_child=_unfinished.clear)

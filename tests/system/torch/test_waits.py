@@ -224,6 +224,16 @@ def test_a_rank_that_waits_for_a_change_still_answers_requests(server, serves_to
     ranks.run(answer_during_a_change, 3, server, serves_too, TAKETURNS_SILENCE="1000s")
 
 
+def listen_in_a_group_for_each_direction():
+    rank, to_rank = start(), [dist.new_group(), dist.new_group()]
+    dist.irecv(torch.ones(1), 1 - rank, to_rank[rank]).get_future().then(lambda _: None)
+    assert elastic.shrink().size() == 2
+
+
+def test_a_change_waits_for_no_listener_once_all_have_asked():
+    ranks.run(listen_in_a_group_for_each_direction, 2, TAKETURNS_SILENCE="1000s")
+
+
 def wait_in_vain_for_a_listener():
     if start() == 0:
         dist.irecv(torch.ones(1), 1, tag=1).get_future().then(lambda _: None)

@@ -34,14 +34,14 @@ NextGroup agree_on(const Change& change, SharedGroup& group) {
   const bool follows_a_fault = !change.options.excluded.empty() || is_handling_exception();
   const Time start = std::chrono::steady_clock::now();
   follow_interrupts();
-  if (!follows_a_fault && !group.is_broken()) before_a_collective({});
   while (const std::shared_ptr<Task> task = SharedGroup::task_with_due_callbacks(ending)) {
     // The others go on without a rank that takes their whole timeout to ask.
     if (time_since(start) > (follows_a_fault || group.is_broken() ? kGraceAfterFault : group.timeout() / 2)) break;
     task->await_finished(kFaultCheck);
     raise_ctrl_c();
   }
-  if (!follows_a_fault && !group.is_broken()) serve_last_requests(ending, group.timeout() / 2 - time_since(start));
+  if (!follows_a_fault && !group.is_broken())
+    serve_last_requests(ending, group, group.timeout() / 2 - time_since(start));
 
   bool has_broken = group.is_broken();
   std::optional<NextGroup> next;

@@ -68,6 +68,9 @@ void dispatch_and_note(const c10::OperatorHandle& operation, c10::DispatchKeySet
   for (const c10::IValue& argument : std::span(*stack).last(operation.schema().arguments().size())) {
     if (!group) group = as_cpu_group(argument);
   }
+  if (is_message(operation.schema()) || !group ||
+      group->getBackend(c10::DeviceType::CPU)->getBackendName() != "taketurns")
+    before_a_collective({});
   const uint64_t calls_before = SharedGroup::calls_of_this_thread();
   try {
     constexpr c10::DispatchKeySet kLater(c10::DispatchKeySet::FULL_AFTER, c10::DispatchKey::BackendSelect);

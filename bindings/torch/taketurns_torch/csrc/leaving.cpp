@@ -144,7 +144,6 @@ void close_each_once_idle(std::vector<std::shared_ptr<SharedGroup>> groups) {
 }
 
 void leave_after_success(const std::vector<std::shared_ptr<SharedGroup>>& groups, bool will_finalize) {
-  if (!groups.empty()) before_a_collective({});
   const auto can_linger = [will_finalize](SharedGroup& group) { return will_finalize && !needs_python(group); };
   // A callback may start a collective in any group.
   if (!will_finalize && std::ranges::none_of(groups, [](const auto& group) { return needs_python(*group); }))
@@ -176,7 +175,6 @@ void leave(const std::shared_ptr<SharedGroup>& group) {
   if (is_handling_exception()) {
     leave_after_error(group);
   } else {
-    before_a_collective({});
     drain(*group, {});
     group->close();
     drain(*group, {});  // Closing fails the sends and receives that are left, which may have callbacks.

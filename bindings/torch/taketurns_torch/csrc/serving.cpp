@@ -22,13 +22,11 @@ struct Listeners {
       const auto group = std::ranges::find(among, &receive->group(), &std::shared_ptr<SharedGroup>::get);
       const bool is_a_threads = receive->thread() != std::this_thread::get_id() && !receive->is_from_callback();
       if (group == among.end() || !(is_a_threads || receive->has_future())) continue;
-      calls.push_back(receive->number());
       groups.insert(*group);
       of_threads += is_a_threads ? 1 : 0;
     }
   }
 
-  std::vector<uint64_t> calls;
   std::set<std::shared_ptr<SharedGroup>> groups;
   int of_threads = 0;
 };
@@ -45,6 +43,7 @@ class Lookout {
     if (receive_) receive_->withdraw();
   }
 
+  const std::shared_ptr<SharedGroup>& group() const { return group_; }
   bool is_over() const { return !receive_ || has_ended(*receive_); }
   void set_idle(bool is_idle) const {
     if (receive_) receive_->set_blocks_process(is_idle);
@@ -67,24 +66,26 @@ class Lookout {
 
 }  // namespace
 
-void serve_last_requests(const Groups& groups, Duration limit) {
+void serve_last_requests(const Groups& groups, const SharedGroup& changing, Duration limit) {
   const Listeners first(groups);
-  if (first.calls.empty()) return;
+  if (first.groups.empty()) return;
   for (const auto& group : groups) group->call({}, &Group::end_collectives);
-  const Time start = std::chrono::steady_clock::now();
-  const Duration patience = (*first.groups.begin())->options().silence;
-  Time last_request = start;
-  std::vector<uint64_t> last_calls = first.calls;
-  std::list<Lookout> lookouts(first.groups.begin(), first.groups.end());
-  while (std::ranges::none_of(groups, &SharedGroup::is_broken)) {
-    const Time now = std::chrono::steady_clock::now();
-    const bool is_over = std::ranges::all_of(lookouts, &Lookout::is_over);
+  const Time end = std::chrono::steady_clock::now() + std::min(limit, changing.options().silence);
+  std::list<Lookout> lookouts;
+  const Lookout* among_all = nullptr;  // The ranks may listen in different groups, but all are in the changing one.
+  for (const auto& group : groups) {
+    if (group.get() == &changing) among_all = &lookouts.emplace_back(group);
+    if (group.get() != &changing && first.groups.contains(group)) lookouts.emplace_back(group);
+  }
+  const auto hears_no_more = [&](const Lookout& each) {
+    return each.is_over() || !first.groups.contains(each.group());
+  };
+  while (std::ranges::none_of(groups, &SharedGroup::is_broken) && std::chrono::steady_clock::now() < end) {
+    const bool is_over = among_all->is_over() || std::ranges::all_of(lookouts, hears_no_more);
     const bool had_due_callbacks = SharedGroup::task_with_due_callbacks(groups) != nullptr;  // One may post another.
     const Listeners listeners(groups);
     const bool has_due_callbacks = had_due_callbacks || SharedGroup::task_with_due_callbacks(groups);
-    if (std::exchange(last_calls, listeners.calls) != listeners.calls || has_due_callbacks) last_request = now;
-    if (now - start > limit || now - last_request > patience) return;
-    if (listeners.calls.empty() && first.of_threads == 0 && !has_due_callbacks) return;
+    if (listeners.groups.empty() && first.of_threads == 0 && !has_due_callbacks) return;
     if (is_over && !has_due_callbacks) {
       for (const Lookout& each : lookouts) each.pass_on();
       return;
