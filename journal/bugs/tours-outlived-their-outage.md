@@ -9,6 +9,9 @@ The tester of the changes to streams.
 - A pair that was frozen again during its tour, and only then replaced, delivered a stale message (`durable/second-outage-in-a-tour-lets-a-replaced-pair-deliver`).
 - After a failover had broken a tour off, no new stream attached once the name listed the old host again (`durable/unfinished-tour-blocks-new-streams`). This came with [the tour](woken-pair-skipped-its-successor.md).
 - While the name server hung, each standby cost 8 s, and two failed a healthy stream (`durable/tour-without-a-name-server-outlasts-the-timeout`).
+- A standby that only shook hands kept a tour going for ever (`durable/standby-that-only-shakes-hands-keeps-a-tour-going`), and inquiries kept an abandoned receiver from its timeout (`durable/inquiries-keep-an-abandoned-receiver-from-its-timeout`). Both came with the tour's fixes.
+
+Two finds stay open. A freeze is forgiven only once the stream has attached, so a receiver's crash during the tour fences the sender. And a flow has one session, so its ephemeral streams hear nothing during a tour.
 
 ## Cause
 
@@ -18,10 +21,11 @@ A doubt was settled once, whatever followed. A tour whose home had left the name
 
 A doubt and its tour begin anew after a further 3 s of freezes and silence. A tour ends when its home leaves the name.
 An inquiry needs no confirmed name, and a responder that the name has confirmed at an address stays confirmed there.
+A standby whose session falls silent has had its visit, and inquiries restart a timeout only once in one silence.
 
 ## Test
 
-`NameSearch.AReplacedPair*`, `PeerIdentity.ATourThatAFailover*`, `CutOfTheNameServer.CostsOneWait*` and those scripts.
+`NameSearch.AReplacedPair*`, `PeerIdentity.ATour*`, `PeerIdentity.Inquiries*`, `CutOfTheNameServer.CostsOneWait*` and those scripts.
 
 ## Cost
 

@@ -19,6 +19,7 @@ constexpr Duration kKeepAddressFor = 1s;
 constexpr Duration kPatienceWithKnownResponder = 1s;
 // A tour waits this long at an address that does not answer.
 constexpr Duration kVisitTime = 500ms;
+constexpr Duration kTimeToLeaveAStandby = 2500ms;
 // A responder that the name still lists gets this long to answer before another is taken: two of its heartbeats.
 constexpr Duration kHeadStart = 250ms;
 // A host may have several addresses, so the one in use gets this long to answer before an invitation is followed.
@@ -58,7 +59,8 @@ void Destination::on_answered(const Address& address) {
   if (!silent_since_ && answered_ == address && (!given_ || address_ == address)) return;
   // Whatever silenced the peer may have taken the query too, and a resolver repeats that only after seconds.
   if (silent_since_ && name_.last_began() >= *silent_since_) name_.drop_lookup();
-  earlier_silence_ += clock_.now() - silent_since_.value_or(clock_.now());
+  earlier_silence_ += present_silence();
+  if (silent_since_ && is_visiting() && answered_ != address) std::erase(tour_.unvisited, answered_);
   silent_since_.reset();
   if (std::exchange(answered_, address) != address) tries_others_until_ = Time::min();
   if (is_touring() && address == tour_.home && tour_.unvisited.empty()) tour_ = {};
@@ -78,8 +80,13 @@ void Destination::on_new_responder(const Address& address, uint64_t identity) {
 }
 
 Duration Destination::time_absent() const {
-  const Time now = clock_.now();
-  return (now - clock_.awake()) + earlier_silence_ + (now - silent_since_.value_or(now));
+  return (clock_.now() - clock_.awake()) + earlier_silence_ + present_silence();
+}
+
+// A standby's silence says nothing of the peer until the search has had time to leave it.
+Duration Destination::present_silence() const {
+  const Duration silence = clock_.now() - silent_since_.value_or(clock_.now());
+  return is_visiting() && silence < kTimeToLeaveAStandby ? Duration{} : silence;
 }
 
 bool Destination::vouches(Time opened, Duration patience) {

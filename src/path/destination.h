@@ -90,6 +90,7 @@ class Destination {
   };
 
   bool is_touring() const { return tour_.phase == Tour::Phase::under_way; }
+  Duration present_silence() const;
   void begin_tour();
   void continue_tour(Time now);
   bool is_searching() const;

@@ -55,7 +55,7 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
 
   if (offer.is_inquiry) {
     if (!durable_ || is_stranger(offer)) return reject(Detached{offer.binding});
-    if (offer.credentials.incarnation == own.peer_incarnation) liveness_.excuse_silence();
+    if (offer.credentials.incarnation == own.peer_incarnation) liveness_.excuse_silence_once();
     if (offer.credentials.attempt < own.peer_attempt)
       return reject(reset_for(offer.binding, Fence::Verdict::peer_is_past_attempt).value());
     if (!fence_.is_superseded(offer.credentials)) return reject(Detached{offer.binding});

@@ -21,6 +21,9 @@ class Liveness {
   /// The part of any silence that counts toward the timeout.
   Duration unexcused(Duration silence) const { return std::min(silence, clock_.awake() - excused_until_); }
   void excuse_silence() { excused_until_ = clock_.awake(); }
+  void excuse_silence_once() {
+    if (excused_until_ <= last_vouched_for()) excuse_silence();
+  }
   /// As silence(), but without opening heartbeats, which may be a standby's own.
   Duration unserved() const { return rest_ ? silence() : clock_.awake() - last_served_; }
 

@@ -349,6 +349,31 @@ TEST_F(CutOfTheNameServer, CostsOneWaitForThatServerHoweverManyStandbysThereAre)
   EXPECT_LT(time_to_deliver(sender_, sink_, 30s), 10s);
 }
 
+TEST_F(PeerIdentity, ATourEndsThoughStandbysOnlyShakeHands) {
+  const Sink& sink = b.open_sink(kDurable);
+  SendStream& sender = open_by_name(kDurable);
+  ASSERT_NE(time_to_deliver(sender, sink), kForever);
+  for (int count = 0; count < 4; ++count) addresses_.push_back(bed.add_machine().host.address());
+  bed.filter = [this](const sim::Datagram& packet) {
+    return packet.to == a.host.id() || packet.to == b.host.id() || packet.bytes[0] == std::byte{kind::kHello};
+  };
+  a.host.pause();
+  bed.run_for(4s);
+  a.host.resume();
+  EXPECT_NE(time_to_deliver(sender, sink, 20s), kForever);
+}
+
+TEST_F(PeerIdentity, InquiriesRestartAnAbandonedReceiversTimeoutOnlyOnce) {
+  const ReceiveStream& receiver = b.open_receiver({{.durable = true, .timeout = 6s}});
+  open_by_name(kDurable);
+  bed.run_for(1s);
+  a.host.pause();
+  addresses_ = {c_.host.address().with_port(1)};
+  bed.run_for(3500ms);
+  a.host.resume();
+  EXPECT_LT(bed.run_until([&] { return failure_of(receiver) == ErrorCode::peer_silent; }), 6500ms);
+}
+
 TEST_F(PeerIdentity, ATourThatAFailoverBrokeOffDoesNotComeBack) {
   SendStream& sender = attach();
   bed.run_for(100ms);
