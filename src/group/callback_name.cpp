@@ -13,12 +13,13 @@ namespace {
 class Turn {
  public:
   /// The last of both, or else the one just before `next`.
-  Turn(const GroupState& group, const Turn* next)
+  Turn(const GroupState& group, const Turn* next, bool may_call)
       : queues_(next != nullptr ? next->queues_ : std::array{own_queue(), group.callbacks}),
         census_(next != nullptr ? next->census_ : group.census),
-        source_(next != nullptr ? next->source_ : group.source.load()) {
+        source_(next != nullptr ? next->source_ : group.source.load()),
+        is_counted_(may_call) {
     std::list<const void*> nodes(queues_.size(), this);
-    {
+    if (is_counted_) {
       const std::lock_guard lock(census_->mutex);
       ++census_->unfinished[{thread(), source_}];
     }
@@ -36,6 +37,7 @@ class Turn {
       const std::lock_guard lock(queues_[index]->mutex);
       queues_[index]->turns.erase(entries_[index]);
     }
+    if (!is_counted_) return;
     const std::lock_guard lock(census_->mutex);
     const auto count = census_->unfinished.find({thread(), source_});
     if (--count->second == 0) census_->unfinished.erase(count);
@@ -75,6 +77,7 @@ class Turn {
   std::array<std::list<const void*>::iterator, 2> entries_;
   std::shared_ptr<CallbackCensus> census_;
   CallbackSource source_;
+  bool is_counted_;
 };
 
 struct Name {
@@ -150,8 +153,10 @@ CallbackSource source_for(const GroupOptions& group) {
 std::function<void()> named_callback(const std::shared_ptr<GroupState>& group, CallbackKind kind,
                                      std::function<void()> action) {
   if (!group->home.is_current()) return action;
-  auto turn = std::make_shared<Turn>(*group, Running::current != nullptr ? Running::current->turn.get() : nullptr);
-  return [name = next_name(group, kind), turn = std::move(turn), action = std::move(action)]() mutable {
+  const Name name = next_name(group, kind);
+  const Turn* const parent = Running::current != nullptr ? Running::current->turn.get() : nullptr;
+  auto turn = std::make_shared<Turn>(*group, parent, name.may_call);
+  return [name, turn = std::move(turn), action = std::move(action)]() mutable {
     Running running(name, std::move(turn));
     action();
   };

@@ -29,7 +29,8 @@ struct CallbackQueue {
   std::list<const void*> turns;
 };
 
-/// How many callbacks of an endpoint's groups have not finished, by their thread's queue and their source.
+/// How many callbacks of an endpoint's groups have not finished, by their thread's queue and their source. Mere
+/// notifications are left out.
 struct CallbackCensus {
   std::mutex mutex;
   std::map<std::pair<const CallbackQueue*, CallbackSource>, size_t> unfinished;

@@ -109,6 +109,14 @@ TEST_F(CallbackNames, AgreeBesideAnotherThreadsCallback) {
   for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
 }
 
+TEST_F(CallbackNames, AgreeBesideAnotherThreadsNotification) {
+  const auto source = [&](int rank, int index) -> Group& { return index == 0 ? group(rank) : *others[rank]; };
+  in_own_threads([&](int rank) { source(rank, 1 - rank).receive({}, 1 - rank, 9).notify([] {}); });
+  in_own_threads([&](int rank) { source(rank, rank).receive({}, 1 - rank).on_done(sums[rank][0].in(group(rank))); });
+  for (const int rank : {0, 1}) source(1 - rank, rank).send({}, rank);
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
+}
+
 TEST_F(CallbackNames, TellApartTwoThatACallbackHasAttached) {
   in_own_threads([&](int rank) {
     const Operation barrier = group(rank).barrier();
