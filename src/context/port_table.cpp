@@ -67,7 +67,7 @@ void PortTable::replace_in_silence(PortIndex port) {
   const bool can_be_spared = port == size_ - 1 && std::any_of(ports_.begin(), ports_.begin() + port, works_now);
   if (!ports_[port].is_open || (serves_others && !can_be_spared)) return;
   const Time repaid_at = std::max(searches_repaid_at_, now) + kReplacementInterval;
-  if (repaid_at > now + (kUsualPorts - size_) * kReplacementInterval) return;
+  if (repaid_at > now + (kUsualPorts - size_) * kReplacementInterval) return revisit(port);
   searches_repaid_at_ = repaid_at;
   ++replaced_;
   close(port);
@@ -87,6 +87,14 @@ void PortTable::replace(PortIndex port, Time& last_done, Duration interval) {
   last_done = clock_.now();
   ++replaced_;
   close(port);
+}
+
+// Numbers that were tried during a cut may work after it, and make no new entries in firewalls.
+void PortTable::revisit(PortIndex port) {
+  const int among = kUsualPorts / size_;
+  if (among < 2) return;
+  network_.revisit_port(port, among);
+  ports_[port] = {.generation = ports_[port].generation + 1};
 }
 
 void PortTable::close(PortIndex port) {

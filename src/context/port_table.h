@@ -41,7 +41,7 @@ class PortTable {
 
   /// Replaces a port that one flow has long found silent, unless another flow has lately had a reply there.
   void replace_if_useless(PortIndex port);
-  /// Replaces a port of a flow to which none gets through. An endpoint with few ports may thus try as many at once as
+  /// Replaces a port of a flow to which none gets through. An endpoint with few ports may thus try as many in turn as
   /// it would usually have. Other flows keep their ports, but for the last, if another one works.
   void replace_in_silence(PortIndex port);
   /// Reopens a port under a new number and returns it, unless that was last done within `max_age`. This gets past dead
@@ -70,6 +70,7 @@ class PortTable {
 
   int share_among(int flows) const { return std::min(size(), std::max(kPairBudget / std::max(flows, 1), kMinPerFlow)); }
   void close(PortIndex port);
+  void revisit(PortIndex port);
   void replace(PortIndex port, Time& last_done, Duration interval);
   void sweep();
 

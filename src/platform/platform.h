@@ -78,6 +78,8 @@ class Network {
   virtual std::optional<uint16_t> number_of(PortIndex /*port*/, const Address& /*peer*/) { return std::nullopt; }
   /// Closes a port other than the listening one. The next use of its index opens another, with a different number.
   virtual void close_port(PortIndex /*port*/) {}
+  /// The same, but the next use takes the oldest of the index's last `among` numbers, if that is still free.
+  virtual void revisit_port(PortIndex /*port*/, size_t /*among*/) {}
   /// A platform with lanes must provide it.
   virtual std::unique_ptr<Transmitter> make_transmitter() { return nullptr; }
   /// These return the MTU and the NIC's rate on the route to `peer`. They are used where the Settings state none.

@@ -180,6 +180,11 @@ void SocketNetwork::close_port(PortIndex port) {
   }
 }
 
+void SocketNetwork::revisit_port(PortIndex port, size_t among) {
+  close_port(port);
+  for (const PortIndex each : {port, SourcePorts::routed_twin(port)}) ports_.revisit(each, among);
+}
+
 // It takes a system call for each port with data waiting. Those are many only while the NIC holds the sender back.
 TransmitQueue SocketNetwork::transmit_queue() {
   Bytes total = in_lanes_;

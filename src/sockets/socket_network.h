@@ -53,6 +53,7 @@ class SocketNetwork final : public Network {
   std::optional<uint16_t> number_of(PortIndex port, const Address& peer) override;
   bool needs_other_port(const Address& peer) override;
   void close_port(PortIndex port) override;
+  void revisit_port(PortIndex port, size_t among) override;
   std::unique_ptr<Transmitter> make_transmitter() override;
   Bytes mtu_toward(const Rail& peer) override;
   Rate nic_rate_toward(const Rail& peer) override;

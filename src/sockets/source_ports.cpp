@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/despite_exceptions.h"
+
 namespace taketurns {
 namespace {
 
@@ -91,11 +93,14 @@ void SourcePorts::open(PortIndex port) {
     const Address local = port < kMaxPaths ? listening().address().with_port(0)
                           : limit_ == 1    ? twin_addresses_.at(port - routed_twin(1))
                                            : Address::ipv4(0, 0);
-    std::unique_ptr<UdpSocket> socket = open_other(local, last_numbers_[port]);
+    std::unique_ptr<UdpSocket> socket;
+    if (const uint16_t wanted = std::exchange(wanted_numbers_[port], 0); wanted != 0)
+      despite_exceptions([&] { socket = open_other(local.with_port(wanted), 0); });
+    if (!socket) socket = open_other(local, numbers_[port].oldest_among_last(1));
+    numbers_[port].add(socket->address().port);
     socket->join(listening());
     epoll_event event{.events = EPOLLIN, .data = {.u32 = port}};
     checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket->descriptor(), &event), "cannot watch a socket");
-    last_numbers_[port] = socket->address().port;
     sockets_[port] = std::move(socket);
     ++open_others_;
   } catch (const Error&) {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "platform/former_numbers.h"
 #include "sockets/udp_socket.h"
 #include "taketurns/settings.h"
 
@@ -44,6 +45,8 @@ class SourcePorts {
   std::shared_ptr<UdpSocket> share(PortIndex port) const { return sockets_[port]; }
   /// The next find() reopens the port with another number, if the range has one free.
   void close(PortIndex port);
+  /// Follows close(), as in Network::revisit_port().
+  void revisit(PortIndex port, size_t among) { wanted_numbers_[port] = numbers_[port].oldest_among_last(among); }
   /// The next batch that waits at any port, in `buffer`.
   std::optional<ReceivedBatch> receive(std::span<std::byte> buffer);
   /// As receive(), for any port but the listening one.
@@ -60,7 +63,8 @@ class SourcePorts {
   bool any_family_;  // As in UdpSocket::Options.
   Descriptor epoll_;
   std::array<std::shared_ptr<UdpSocket>, kMaxSockets> sockets_;
-  std::array<uint16_t, kMaxSockets> last_numbers_{};
+  std::array<FormerNumbers, kMaxSockets> numbers_;
+  std::array<uint16_t, kMaxSockets> wanted_numbers_{};
   std::vector<Address> twin_addresses_;  // See twin_at().
   int open_others_ = 0;
   Time open_again_{};

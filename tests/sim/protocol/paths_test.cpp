@@ -206,18 +206,27 @@ TEST(Ports, OfOneAmongHundredsOfFlowsAreSoonFoundWhenItsShareDies) {
   EXPECT_LT(rig.deliver(link, 1, 100), 250ms);
 }
 
-TEST(Ports, OpenBugFewAreReplacedSlowlyAfterALongCut) {
+/// With two ports, of which the first few that are tried after a long cut stay dead.
+Duration stall_after_a_long_cut(size_t dead_ports) {
   SpineRig rig({Spine()});
   const SpineRig::Link link = rig.connect_new_pair(2);
   rig.deliver(link, 1);
   rig.filter = [](const sim::Datagram&) { return false; };
   SpineRig::queue(link, 1, 100);
   rig.run_for(10s);
-  rig.filter = [dead = std::set<uint16_t>()](const sim::Datagram& packet) mutable {
-    if (packet.from == 0 && dead.size() < 6) dead.insert(packet.from_port);
+  rig.filter = [dead_ports, dead = std::set<uint16_t>()](const sim::Datagram& packet) mutable {
+    if (packet.from == 0 && dead.size() < dead_ports) dead.insert(packet.from_port);
     return packet.from != 0 || !dead.contains(packet.from_port);
   };
-  const Duration stall = rig.deliver(link, 1, 100);
+  return rig.deliver(link, 1, 100);
+}
+
+TEST(Ports, FewAreReplacedAtEachProbeAfterALongCut) {
+  for (const int dead : {1, 2, 4, 6, 12}) EXPECT_LE(stall_after_a_long_cut(dead), 50ms * (dead + 1)) << dead;
+}
+
+TEST(Ports, OpenBugTwoTakeLongToPassSixDeadPaths) {
+  const Duration stall = stall_after_a_long_cut(6);
   expect_known_fault(stall > 250ms, "data moves after " + to_string(stall));
 }
 

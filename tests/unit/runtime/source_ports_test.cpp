@@ -111,6 +111,26 @@ TEST(SourcePorts, AClosedPortComesBackWithAnotherNumber) {
   });
 }
 
+TEST(SourcePorts, RevisitTheirLastNumbersInTurnUnlessOneIsTaken) {
+  alone([] {
+    SourcePorts ports(loopback(), {});
+    const auto reopen = [&](size_t among) {
+      ports.close(1);
+      if (among > 0) ports.revisit(1, among);
+      return ports.find(1)->address();
+    };
+    std::vector<Address> earlier;
+    while (earlier.size() < 3) {
+      const Address fresh = reopen(0);
+      std::erase(earlier, fresh);
+      earlier.push_back(fresh);
+    }
+    for (int turn = 0; turn < 6; ++turn) EXPECT_EQ(reopen(3), earlier[turn % 3]);
+    const UdpSocket other(earlier[0], {.is_private = true});
+    EXPECT_NE(reopen(3), earlier[0]);
+  });
+}
+
 TEST(SourcePorts, RepliesThatKeepComingDoNotStarveTheListeningPort) {
   SourcePorts ports(loopback(), {});
   UdpSocket peer(loopback());
