@@ -22,6 +22,10 @@ On three busy cores, 2,500 groups now take 6.5 s and 4,000 take 13 s, where rele
 
 None is known.
 
+A later profile of 6,000 groups spent 42% of its time in the failure detector, which worked out the least silence of all groups again for each group. It now does that once for each review, and a waiting
+call's reminders grow rarer with the number of groups, as greetings do. On four cores of a machine with a load of 180, 6,000 groups then finished in 45 s, where none had joined before. That is too slow to rely on, so the limit stays listed.
+Spacing out the streams' invitations too did not help, and was undone.
+
 ## Test
 
 `groups/surveys-swamp-many-joining-groups`.

@@ -46,6 +46,7 @@ void Scheduler::for_each_channels(Action action) {
 
 Scheduler::Scheduler(Environment& environment, Membership& membership, std::function<void()> on_change)
     : transport_(environment.transport),
+      lobby_(environment.lobby),
       rank_(membership.roster().rank),
       membership_(membership),
       on_change_(std::move(on_change)),
@@ -221,7 +222,7 @@ void Scheduler::check_deadline(const Collective& oldest) {
   const Time now = transport_.awake();
   if (!oldest_since_) next_reminder_ = oldest_since_.emplace(now) + kFirstReminder;
   if (now >= next_reminder_) {
-    next_reminder_ = now + kReminderInterval + membership_.roster().transport.patience();
+    next_reminder_ = now + lobby_.paced(kReminderInterval) + membership_.roster().transport.patience();
     eager_.remind(oldest.eager);
   }
   timer_.fire_by(next_reminder_);

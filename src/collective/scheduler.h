@@ -115,6 +115,7 @@ class Scheduler {
   void check_deadline(const Collective& oldest);
 
   Core& transport_;
+  const Lobby& lobby_;
   int rank_;
   Membership& membership_;
   std::function<void()> on_change_;

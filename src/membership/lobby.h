@@ -37,10 +37,14 @@ class Lobby {
   /// Ranks that ask for an earlier one that is not open are turned away.
   void set_latest_generation(const std::string& name, uint64_t generation) { latest_generations_[name] = generation; }
   Registry& registry() { return registry_; }
-  size_t open_groups() const { return open_.size(); }
+  /// The interval at which each group should repeat something. Thousands that wait at once must leave their endpoint
+  /// the time to serve them.
+  Duration paced(Duration usual) const { return std::max(usual, kIntervalPerGroup * static_cast<int>(open_.size())); }
   Series& series_of(const Ticket& ticket);
 
  private:
+  static constexpr Duration kIntervalPerGroup = std::chrono::microseconds(400);
+
   struct Entry {
     Ticket ticket;
     Callbacks callbacks;

@@ -17,8 +17,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFirstGreetingInterval = 20ms;
 constexpr Duration kMaxGreetingInterval = 200ms;
-/// Thousands of groups that join at once must leave their endpoint the time to do so.
-constexpr Duration kIntervalPerGroup = 400us;
 /// A rank that lists itself under another address answers at its listed one within this time.
 constexpr Duration kTimeToAnswer = 1500ms;
 
@@ -106,8 +104,7 @@ void Meeting::greet_all() {
   if (roster_.has_joined) return;
   const Time now = roster_.transport.awake();
   const Duration interval =
-      std::max<Duration>(std::clamp((now - began_) / 2, kFirstGreetingInterval, kMaxGreetingInterval),
-                         kIntervalPerGroup * environment_.lobby.open_groups());
+      environment_.lobby.paced(std::clamp((now - began_) / 2, kFirstGreetingInterval, kMaxGreetingInterval));
   Directory& directory = roster_.directory;
   for (const auto& [rank, guest] : guests_) {
     if (is_closed_ || !guest.is_awaited || (guest.is_met && now < began_ + kTimeToAnswer)) continue;

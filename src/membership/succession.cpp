@@ -307,6 +307,11 @@ Error Succession::refusal() const {
   const RankSet missing = first_ranks(roster_.size()) & ~reached & ~known.left;
   const bool doubts_the_dead = agreement.may_be_quorum(reached);
   const RankSet rivals = missing & ~(doubts_the_dead ? known.cleared : known.dead);
+  if (rivals.none()) {
+    return {ErrorCode::no_quorum,
+            fmt::format("{} reaches only newcomers, which have no vote until they have joined", own),
+            ranks_in(missing)};
+  }
   std::string text =
       fmt::format("{} reaches {} {} of the group's {} ranks, which is no quorum: {} may have gone on without it", own,
                   reached.count() == 1 ? "only" : "at most", reached.count(), roster_.size(),

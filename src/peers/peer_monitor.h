@@ -72,6 +72,7 @@ class PeerMonitor {
   struct Peer {
     PeerCard card;
     std::vector<Interest> interests;
+    Duration least_silence = kForever;  // Of those, as of the latest review, which needs it for each of thousands.
     Time probed_since = kNever;
     Time expected_since = kNever;  // From then on it knows that it is probed, and would dial out from behind NAT.
     Time witness_ended = kNever;
@@ -106,7 +107,7 @@ class PeerMonitor {
   void review_all();
   /// Returns whether the peer needs another review.
   bool review(Peer& peer, std::vector<Report>& reports);
-  Duration probe_interval(const Peer& peer, const Interest& interest) const;
+  static Duration probe_interval(const Interest& interest, bool has_witness);
   void update_probing(Peer& peer);
   std::optional<Witness::Target> target_of(const Peer& peer) const;
   /// The same, if a witness is wanted.

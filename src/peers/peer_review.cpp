@@ -58,6 +58,7 @@ void PeerMonitor::review_all() {
 bool PeerMonitor::review(Peer& peer, std::vector<Report>& reports) {
   const Time now = core_.awake();
   const PeerLinks::Contact contact = links_.contact(peer.card.id);
+  peer.least_silence = least_silence(peer);
   if (peer.news.kind == Kind::suspected && contact.reached > peer.news_came + kMaxDelay) peer.news.kind = Kind::excused;
   if (peer.news.kind < Kind::ended && is_trusted(peer) && (has_ended(peer) || has_left_this_host(peer)))
     announce(peer, Kind::ended);
@@ -94,9 +95,9 @@ bool PeerMonitor::review(Peer& peer, std::vector<Report>& reports) {
 }
 
 // The longest interval is a multiple of the next, so that those probes leave together.
-Duration PeerMonitor::probe_interval(const Peer& peer, const Interest& interest) const {
+Duration PeerMonitor::probe_interval(const Interest& interest, bool has_witness) {
   const Duration silence = interest.owner->silence_;
-  if (interest.watch < Watch::next || !interest.owner->trusts_closed_ports_ || sight_of(peer.card) != Sight::connected)
+  if (interest.watch < Watch::next || !interest.owner->trusts_closed_ports_ || !has_witness)
     return usual_interval(silence);
   const Duration next = usual_interval(silence, kProbesOfNext);
   return interest.watch == Watch::next ? next
@@ -108,10 +109,14 @@ void PeerMonitor::update_probing(Peer& peer) {
   const bool doubts_witness =
       peer.news.kind < Kind::ended && is_trusted(peer) && now - kTimeForGoodbye >= peer.witness_ended;
   Duration interval = doubts_witness || (peer.is_checked && !peer.interests.empty()) ? kQuickProbes : kForever;
+  const bool has_witness = sight_of(peer.card) == Sight::connected;
   bool exchanges_news = false;
+  std::tuple last_terms(Watch::none, Duration(), false);
   for (const Interest& interest : peer.interests) {
     if (interest.watch == Watch::none || interest.state >= PeerState::ended) continue;
-    interval = std::min(interval, probe_interval(peer, interest));
+    const std::tuple terms(interest.watch, interest.owner->silence_, interest.owner->trusts_closed_ports_);
+    if (std::exchange(last_terms, terms) == terms) continue;  // Thousands of groups may ask for the same.
+    interval = std::min(interval, probe_interval(interest, has_witness));
     exchanges_news |= interest.watch >= Watch::neighbour;
   }
   links_.probe(peer.card.id, interval, exchanges_news);
@@ -162,7 +167,7 @@ void PeerMonitor::suspect_if_due(Peer& peer) {
   if (!misses_probes(peer) || (is_suspected && peer.news.silent_for > Duration()) || peer.news.kind >= Kind::ended)
     return;
   const Time now = core_.awake();
-  const Duration silence = least_silence(peer);
+  const Duration silence = peer.least_silence;
   if (const Time since = silent_since(peer); since != kNever) {
     const Duration silent_for = now - std::max(since, peer.refuted);
     // One that has never reached the peer may have spoken first, and knows no length.
@@ -222,7 +227,7 @@ Time PeerMonitor::silent_since(const Peer& peer) const {
 }
 
 Time PeerMonitor::asked_since(const Peer& peer) const {
-  return std::max(peer.probed_since, links_.contact(peer.card.id).asked - usual_interval(least_silence(peer)));
+  return std::max(peer.probed_since, links_.contact(peer.card.id).asked - usual_interval(peer.least_silence));
 }
 
 Time PeerMonitor::last_sign_of_life(const Peer& peer) const {
