@@ -14,16 +14,16 @@ A rank without a quorum may enter a list beside one that has come further. That 
 
 ## Fix
 
-Each list also names its history, which is that of most of its ranks. Only a rank that has come further in the same history counts.
+Each list also names its history, which is that of most of its ranks. Only a rank that has been in the same history, and has come further, counts.
 
 ## Cost
 
-The ranks gather 24 bytes each, in place of one maximum. If a job joins a larger pool of spares, its earlier exiles must start afresh.
+The ranks gather 88 bytes each, in place of one maximum. A rank remembers only its last eight histories.
 
 ## Test
 
-`test_a_spares_own_history_gives_an_excluded_rank_no_quorum`, which needs PyTorch 2.14.
+`test_a_spares_own_history_gives_an_excluded_rank_no_quorum` and `test_a_rank_may_come_back_after_the_others_have_joined_spares`, which need PyTorch 2.14.
 
 ## Tried and failed
 
-Nothing.
+Remembering only the present history refused a rank whose job had joined a pool of spares (`torch/returning-rank-is-refused-after-a-merge`).

@@ -244,6 +244,24 @@ def test_a_spares_own_history_gives_an_excluded_rank_no_quorum():
     ranks.run(reconfigure_beside_a_seasoned_spare, 4)
 
 
+def return_after_a_merge():
+    """Three ranks leave two out, and join three spares. Only one of the two comes back."""
+    rank, _, goes_on = start_reconfigurable(8)
+    job, spares = [0, 1, 2, 3, 4], [5, 6, 7]
+    assert goes_on(1, spares if rank in spares else job)
+    merged = spares + job[:3]
+    if rank in merged:
+        assert goes_on(2, merged)
+        ranks.tell("gone on")
+    ranks.hear("gone on")
+    assert rank == 4 or goes_on(3, [*merged, 3])
+
+
+@needs("_reconfigure")
+def test_a_rank_may_come_back_after_the_others_have_joined_spares():
+    ranks.run(return_after_a_merge, 8)
+
+
 def reconfigure_in_halves():
     rank, _, goes_on = start_reconfigurable(4)
     assert goes_on(1, [0, 1, 2, 3])

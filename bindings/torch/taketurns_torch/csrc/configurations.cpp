@@ -58,21 +58,21 @@ bool Configurations::consents(Configuration& last, const Handles& handles, Durat
 
 // A rank that has failed to enter a list at the last moment is behind those that did enter it.
 Configurations::Standing Configurations::standing(bool lacks_quorum) const {
-  if (!lacks_quorum) return {entered_, 0};
+  if (!lacks_quorum) return {entered_, 0, histories_};
   const Place& newest = possible_.back().place;
-  return {{newest.history, newest.version - (newest.version == entered_.version ? 0 : 1)}, 1};
+  return {{newest.history, newest.version - (newest.version == entered_.version ? 0 : 1)}, 1, {}};
 }
 
 Configurations::Place Configurations::next_place(const std::vector<Standing>& ranks, const std::string& name) {
   std::map<uint64_t, int64_t> furthest;
   std::map<uint64_t, int> sizes;
   Place next{std::stoull(name, nullptr, 16) | 1, 1};
-  for (const auto& [place, lacks_quorum] : ranks) {
-    if (lacks_quorum == 0) furthest[place.history] = std::max(furthest[place.history], place.version);
+  for (const auto& [place, lacks_quorum, histories] : ranks) {
+    for (const uint64_t history : histories) furthest[history] = std::max(furthest[history], place.version);
     if (place.history != 0 && ++sizes[place.history] > sizes[next.history]) next.history = place.history;
     next.version = std::max(next.version, place.version + 1);
   }
-  for (const auto& [place, lacks_quorum] : ranks) {
+  for (const auto& [place, lacks_quorum, histories] : ranks) {
     TORCH_CHECK_WITH(DistBackendError, lacks_quorum == 0 || furthest[place.history] > place.version,
                      "taketurns: these handles have no quorum of the last group, whose other ranks may have gone on. "
                      "List those too, or start afresh with init_process_group()");
@@ -90,6 +90,10 @@ void Configurations::enter(const std::shared_ptr<SharedGroup>& next, const Handl
   possible_.push_back({handles, place, next});
   meet_in(*next);  // Now every rank knows that it needs this group's consent.
   entered_ = place;
+  if (histories_.front() != place.history) {
+    std::shift_right(histories_.begin(), histories_.end(), 1);
+    histories_.front() = place.history;
+  }
   for (const Configuration& last : std::exchange(possible_, {possible_.back()})) {
     if (last.group && last.group != next) abandon(last.group);
   }

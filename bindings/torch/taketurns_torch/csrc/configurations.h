@@ -1,6 +1,8 @@
 // Lets only one side of a partition go on, where the program dictates the members. This is called without the GIL.
 #pragma once
 
+#include <array>
+
 #include "shared_group.h"
 
 namespace taketurns::pytorch {
@@ -24,9 +26,11 @@ class Configurations {
     uint64_t history = 0;  // Zero before the first list.
     int64_t version = 0;   // Each list that is entered has a higher one than all of its ranks had.
   };
+  using Histories = std::array<uint64_t, 8>;  // The last ones that a rank has been in, from the newest on.
   struct Standing {
     Place place;
     int64_t lacks_quorum;
+    Histories histories;
   };
   struct Configuration {
     Handles handles;
@@ -41,6 +45,7 @@ class Configurations {
 
   std::vector<Configuration> possible_;
   Place entered_;
+  Histories histories_{};
 };
 
 }  // namespace taketurns::pytorch
