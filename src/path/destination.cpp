@@ -59,6 +59,7 @@ void Destination::on_answered(const Address& address) {
   if (!silent_since_ && answered_ == address && (!given_ || address_ == address)) return;
   // Whatever silenced the peer may have taken the query too, and a resolver repeats that only after seconds.
   if (silent_since_ && name_.last_began() >= *silent_since_) name_.drop_lookup();
+  if (doubts_while_silent()) doubted_at_ = clock_.now();
   earlier_silence_ += present_silence();
   if (silent_since_ && is_visiting() && answered_ != address) std::erase(tour_.unvisited, answered_);
   silent_since_.reset();
@@ -103,6 +104,7 @@ bool Destination::vouches(Time opened, Duration patience) {
     if (std::exchange(stream_waits_until_, now + kLookupInterval.second) <= now) search_.set_now();
     return false;
   }
+  if (doubts_while_silent()) return false;
   if (is_visiting()) return true;  // Only inquiries are made there.
   if (name_.asked_as_of() < doubted_at_ && now - doubted_at_ < patience) return false;
   if (tour_.phase == Tour::Phase::owed) begin_tour();

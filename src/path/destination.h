@@ -90,6 +90,8 @@ class Destination {
   };
 
   bool is_touring() const { return tour_.phase == Tour::Phase::under_way; }
+  /// The outage goes on, and may spoil a lookup too. So the doubt counts from its end.
+  bool doubts_while_silent() const { return silent_since_ && doubted_at_ >= *silent_since_; }
   Duration present_silence() const;
   void begin_tour();
   void continue_tour(Time now);

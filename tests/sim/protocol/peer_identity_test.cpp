@@ -416,6 +416,23 @@ TEST_P(OneWayCut, LeavesNoFlowMuteWhileItOwesVisits) {
             1500ms);
 }
 
+TEST_F(PeerIdentity, ALookupDuringAOneWayCutSettlesNoDoubt) {
+  ReceiveStream& receiver = b.open_receiver({kDurable});
+  SendStream& sender = open_by_name(kDurable);
+  sender.send({messages[0]});
+  bed.run_for(100ms);
+  const Cursor end = receiver.receive().value().end;
+  bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
+  addresses_ = {};
+  bed.run_for(3500ms);
+  receiver.commit(end);
+  bed.run_for(1500ms);
+  addresses_ = {c_.host.address()};
+  bed.filter = nullptr;
+  sender.send({messages[1]});
+  EXPECT_EQ(bed.run_until([&] { return receiver.has_message(); }), kForever);
+}
+
 class EphemeralBesideAStandby : public PeerIdentity {
  protected:
   EphemeralBesideAStandby() {
