@@ -17,7 +17,9 @@ groups:
       - alert: TaketurnsRankHung
         expr: >-
           taketurns:live and on (training_job, run, host, rank) (taketurns:current_wait == 0 and taketurns:inactive > 15)
-          and (taketurns:live and on (training_job, run) taketurns:long_wait{awaited="any"}
+          and (taketurns:live and on (training_job, run) taketurns:long_wait{awaited=~"any|data"}
+          or taketurns:live and on (training_job, run) taketurns:long_wait{awaited="subgroup"}
+          unless on (training_job, run) taketurns:inactive{rank!=""} < 15
           or taketurns:live and on (training_job, run, rank) label_replace(count by (training_job, run, awaited) (taketurns:long_wait), "rank", "$1", "awaited", "(.*)"))
         labels: {severity: critical}
         annotations:
@@ -25,6 +27,7 @@ groups:
       - alert: TaketurnsAllRanksWait
         expr: >-
           taketurns:current_wait and on (training_job, run) min by (training_job, run) (taketurns:current_wait) > 15
+          unless on (training_job, run) taketurns:long_wait{awaited="data"}
         for: 5s
         labels: {severity: critical}
         annotations:

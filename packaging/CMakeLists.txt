@@ -15,7 +15,7 @@ include(${PROJECT_SOURCE_DIR}/cmake/exported-symbols.cmake)
 set(symbols ${CMAKE_CURRENT_BINARY_DIR}/exported-symbols.map)
 taketurns_write_exports(${symbols})
 taketurns_check_includes(taketurns_shared ${PROJECT_SOURCE_DIR}/include/taketurns)
-target_link_options(taketurns_shared PRIVATE LINKER:--version-script=${symbols},-Bsymbolic-functions,--no-undefined)
+target_link_options(taketurns_shared PRIVATE LINKER:--version-script=${symbols},-Bsymbolic-functions,--no-undefined,-z,nodelete)
 # Before version 1, each minor version has its own binary interface.
 set_target_properties(taketurns_shared PROPERTIES
   OUTPUT_NAME taketurns EXPORT_NAME taketurns VERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}

@@ -15,11 +15,11 @@ A closed group kept the age that its last success had at the closing, so its pro
 
 ## Fix
 
-Only a success shows that a job has gone on. A message's failure counts if it comes at once, or if its peer has died. A job is replaced only by one of its own kind, and on its own first host unless its name is unique. Closed groups age.
+Only a success shows that a job has gone on. A message's failure counts if its peer has died, and so does an exit code other than 0. A job is replaced only by one of its own kind, and on its own first host unless its name is unique. Closed groups age.
 
 ## Cost
 
-A posted receive that fails unwaited because its peer has *left* is still not recorded, since spare receives end so.
+A posted receive that fails unwaited because its peer has *left* shows only by the exit code, since spare receives end so.
 
 ## Test
 

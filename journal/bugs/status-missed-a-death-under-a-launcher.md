@@ -14,7 +14,7 @@ A death is confirmed 0.8 s after its connection closes, and torchrun stops the o
 
 ## Fix
 
-Each group records the first rank to leave or to close its connection, and that is written at once. If the files of a launcher's own processes then stop, that rank is named. A job has `ended` only if all the ranks that ran until its end say so.
+Each group records the first rank to close its connection without a goodbye, and that is written at once. If the files of a launcher's own processes then stop, that rank is named. A process also records its exit code. A job has `ended` only if all the ranks that ran until its end say so.
 
 ## Cost
 

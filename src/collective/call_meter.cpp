@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kMaxDeaths = 8;
 constexpr size_t kMaxMessageWaits = 16;
-constexpr Duration kFailsAtOnce = std::chrono::milliseconds(1);
 
 // An address's zone differs between hosts, and so is left out.
 uint64_t id_of(const GroupOptions& options) {
@@ -59,7 +58,7 @@ Completion CallMeter::collective(const Plan& plan, Completion completion) {
                           const std::optional<Error>& error, int source) {
     end_call();
     if (!error && group_.finished++ > 0) meter_->on_collective();
-    if (!error && size > kMaxHeartbeat) meter_->on_step(began);
+    if (!error && size > kMaxHeartbeat) meter_->on_step(began, size);
     if (!error) last_large_success_ = core_.awake();
     if (is_failure(error) && group_.failed_collective == 0) group_.failed_collective = group_.finished + 1;
     note(error, began);
@@ -92,12 +91,11 @@ Completion CallMeter::message(int peer, size_t size, Completion completion) {
                           const std::optional<Error>& error, int source) {
     const Duration waited = entry->attention().waited;
     // A spare receive fails when its peer leaves at the job's end, and nobody need ask for its result.
-    const bool is_needed =
-        waited > Duration() || core_.now() - began < kFailsAtOnce || std::ranges::count(group_.dead, entry->peer) > 0;
+    const bool is_needed = waited > Duration() || std::ranges::count(group_.dead, entry->peer) > 0;
     if (is_failure(error) && is_needed && group_.failed_peer < 0) group_.failed_peer = entry->peer;
     if (!error && Bytes(entry->size) > kMaxHeartbeat) last_large_success_ = core_.awake();
-    if (meter_->last_step_began() > core_.now() - waited && !is_listening(*entry) &&
-        listeners_.size() < kMaxMessageWaits)
+    std::erase(listeners_, std::pair(entry->peer, entry->size));
+    if (meter_->has_stepped_since(core_.now() - waited, Bytes(entry->size)) && listeners_.size() < kMaxMessageWaits)
       listeners_.emplace_back(entry->peer, entry->size);
     messages_.erase(entry);
     meter_->waiting().add_past(core_.now(), waited);

@@ -26,7 +26,7 @@ class CallMeter {
   void begin_call();
   void end_call();
   void on_death(int rank);
-  /// The rank has left, or its connection has closed. The second can prove to be a false alarm.
+  /// The rank's connection has closed, or that has proved to be no sign of its death.
   void on_vanished(int rank, bool has_vanished);
   void on_stopped() { group_.is_over = true; }
 

@@ -106,7 +106,7 @@ void Communicator::fail_locally(const Error& error) {
 }
 
 void Communicator::on_departure(int rank, uint64_t collectives) {
-  meter_.on_vanished(rank, true);
+  meter_.on_vanished(rank, false);
   callbacks_.on_departure(rank);
   scheduler_.on_departure(rank, collectives);
   point_to_point_.on_departure(rank);

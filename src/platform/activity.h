@@ -58,7 +58,7 @@ inline constexpr Duration kClockPeriod{int64_t{16} << 32};
 struct MessageWait {
   int peer = -1;  ///< Negative for any.
   Duration length{};
-  bool is_listening = false;  ///< Collectives have come and gone during an earlier wait of this peer and size.
+  bool is_listening = false;  ///< Collectives have come and gone during the last wait of this peer and size.
 };
 
 /// A message of at most this size may only be a heartbeat.
@@ -85,7 +85,7 @@ struct GroupActivity {
   uint64_t failed_collective = 0;  ///< The first to fail, counted as in `called`.
   int failed_peer = -1;            ///< That of the first send or receive to fail.
   std::vector<int> dead;           ///< The first few, in the order in which they were noticed.
-  int first_gone = -1;  ///< The first rank to leave, or whose connection closed. That shows sooner than a death.
+  int first_gone = -1;  ///< The first rank whose connection closed without a goodbye. That shows sooner than a death.
 };
 
 struct EndpointActivity {

@@ -81,8 +81,9 @@ class Meter {
   SegmentLog& waiting() { return waiting_; }
   void on_collective() { ++collectives_; }
   /// A collective has succeeded that is too large for a heartbeat.
-  void on_step(Time began) { last_step_began_ = std::max(last_step_began_, began); }
-  Time last_step_began() const { return last_step_began_; }
+  void on_step(Time began, Bytes size) { last_step_ = {began, size}; }
+  /// Whether the last of those began after that time, and was larger than that.
+  bool has_stepped_since(Time time, Bytes size) const { return last_step_.first > time && last_step_.second > size; }
   /// A stream has failed, which the application may get over.
   void on_failure(const char* message, Time time) noexcept;
   void on_failed_call(const char* message) noexcept;
@@ -115,7 +116,7 @@ class Meter {
   SegmentLog waiting_;
   TrafficCounts total_;
   uint64_t collectives_ = 0;
-  Time last_step_began_;
+  std::pair<Time, Bytes> last_step_;
   std::map<uint64_t, Peer> peers_;
   Time window_turned_;
   Groups groups_;

@@ -18,7 +18,7 @@ double last_work_of(const Job& job) {
       if (group.successes > 0) last = std::max(last, rank.sampled - to_seconds(group.since_success));
     }
     for (const Span& span : rank.sending) {
-      if (span.bytes > 0 && rank.groups.empty()) last = std::max(last, span.end);
+      if (span.bytes > 0 && (rank.groups.empty() || rank.snapshot->is_merged)) last = std::max(last, span.end);
     }
   }
   return last;
@@ -62,7 +62,7 @@ Ranks first_to_go(const Job& job) {
     if (was_stopped(rank)) named.insert(first_gone(rank));
   }
   return ranks_where(job, [&](const Rank& rank, size_t) {
-    return rank.number >= 0 && named.contains(rank.number) && first_gone(rank) < 0 &&
+    return rank.is_stale() && rank.number >= 0 && named.contains(rank.number) && first_gone(rank) < 0 &&
            rank.written > job.written() - kStaleAfter;
   });
 }
@@ -77,11 +77,33 @@ std::optional<Finding> find_death_before_a_stop(const Job& job) {
     });
     return was_stopped(rank) && !has_gone_on ? first_death(group) : -1;
   });
+  const char* const doubt = dead.empty() ? " A job that is cancelled host by host looks the same." : "";
   if (dead.empty()) dead = first_to_go(job);
   if (dead.empty()) return std::nullopt;
   return Finding{Kind::dead, dead,
-                 fmt::format("{} {} first, and the other ranks were then stopped.", capitalized(name_ranks(job, dead)),
-                             job.ranks[dead.front()].is_stale() ? "died" : "exited")};
+                 fmt::format("{} died first, and the other ranks were then stopped.{}",
+                             capitalized(name_ranks(job, dead)), doubt)};
+}
+
+/// The first rank to exit with an error, unless the job has worked since.
+std::optional<Finding> find_bad_exit(const Job& job) {
+  const double last_work = last_work_of(job);
+  const Ranks failed = ranks_where(job, [&](const Rank& rank, size_t) {
+    return rank.snapshot->exit_code > 0 && last_work < rank.written + kMinWait;
+  });
+  if (job.is_running() || failed.empty()) return std::nullopt;
+  const Ranks first{*std::ranges::min_element(failed, {}, [&](size_t index) { return job.ranks[index].written; })};
+  return Finding{Kind::dead, first,
+                 fmt::format("{} was the first to exit with an error, with code {}.",
+                             capitalized(name_ranks(job, first)), job.ranks[first.front()].snapshot->exit_code)};
+}
+
+/// A listener's receive fails when its peer leaves at the end, and the job succeeds all the same.
+bool has_succeeded(const Job& job) {
+  return std::ranges::all_of(job.ranks, [](const Rank& rank) {
+    const auto is_sound = [](const GroupActivity& group) { return group.failed_collective == 0 && group.dead.empty(); };
+    return rank.snapshot->exit_code == 0 && !rank.groups.empty() && std::ranges::all_of(rank.groups, is_sound);
+  });
 }
 
 Ranks dead_before(const Job& job, double failed) {
@@ -105,9 +127,7 @@ Ranks missing_from_calls(const Job& job, const Rank& failing) {
   });
 }
 
-}  // namespace
-
-std::optional<Finding> find_failure(const Job& job) {
+std::optional<Finding> find_recorded_failure(const Job& job) {
   const Rank* first = nullptr;
   for (const Rank& rank : job.ranks) {
     // A group replaces a stream that has failed, unless its peer has died.
@@ -130,6 +150,14 @@ std::optional<Finding> find_failure(const Job& job) {
   std::erase_if(ended, [&](size_t index) { return !job.ranks[index].snapshot->has_ended; });
   if (!ended.empty()) return blame(Kind::dead, ended, "ended too early");
   return Finding{Kind::failed, missing, "A call has failed. " + error};
+}
+
+}  // namespace
+
+std::optional<Finding> find_failure(const Job& job) {
+  if (has_succeeded(job)) return std::nullopt;
+  std::optional<Finding> found = find_recorded_failure(job);
+  return found ? found : find_bad_exit(job);
 }
 
 }  // namespace taketurns::status

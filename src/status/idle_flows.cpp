@@ -36,13 +36,21 @@ std::optional<Standstill> standstill_of_flows(const Job& job) {
     return last_pause && rank.snapshot->outside_waits.empty() &&
            std::abs(last_deliveries[index] - last_pause->start) < last_pause->length() / 2;
   });
-  if (!found.awaited.empty()) return found;
-  found.missed = "has stopped sending and receiving";
   // Other processes than ranks may only be idle.
-  found.awaited = ranks_where(job, [&](const Rank& rank, size_t index) {
+  const Ranks not_waiting = ranks_where(job, [&](const Rank& rank, size_t index) {
     const bool is_needed = rank.is_running() && telemetry::is_rank_without_groups(*rank.snapshot);
     return (is_needed || unread.contains(index)) && !rank.expects_data;
   });
+  // At a job's start there are too few pauses to go by, so they count less than the word of a rank that it waits.
+  const auto waits = [&](size_t index) { return job.ranks[index].expects_data; };
+  const auto is_blocked = [&](size_t index) { return blocked.contains(index); };
+  if (found.awaited.empty() ||
+      (std::ranges::all_of(found.awaited, waits) && !std::ranges::all_of(not_waiting, is_blocked))) {
+    found.awaited = not_waiting;
+    found.missed = "has stopped sending and receiving";
+  } else if (!std::ranges::all_of(found.awaited, waits)) {
+    std::erase_if(found.awaited, waits);
+  }
   return found;
 }
 

@@ -131,10 +131,11 @@ Stall find_stall(const Job& job) {
   std::optional<Standstill> still = has_groups ? standstill_of_groups(job) : std::nullopt;
   const bool has_plugin = std::ranges::any_of(job.ranks, [](const Rank& rank) { return rank.snapshot->is_merged; });
   if (!has_groups || has_plugin) {
-    // A rank that a group waits for may itself be waiting in NCCL.
-    if (std::optional<Standstill> inferred = standstill_of_flows(job);
-        inferred && (!still || !inferred->awaited.empty()))
-      still = std::move(inferred);
+    // A rank that a group waits for may itself be waiting in NCCL, and the other way round.
+    std::optional<Standstill> inferred = standstill_of_flows(job);
+    if (inferred && still)
+      std::erase_if(inferred->awaited, [&](size_t rank) { return std::ranges::binary_search(still->waiting, rank); });
+    if (inferred && (!still || !inferred->awaited.empty())) still = std::move(inferred);
   }
   if (!still) return {};
   // A file that went stale long before shows nothing of the calls since, so a better suspect comes first.

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <charconv>
@@ -97,10 +98,14 @@ ProcessIdentity identify_process() {
     process.rank = number_in(rank);
     if (process.rank < 0) continue;
     process.launched = std::max(number_in(size), 0);
-    // Programs that start their own workers set RANK too.
-    process.is_supervised = Text(rank) != "RANK" || !variable("TORCHELASTIC_RUN_ID").empty();
     break;
   }
+  // Programs that start their own workers set RANK too.
+  const auto has_started_all = [&](const Launcher& launcher) {
+    return Text(launcher.rank) != "RANK" && number_in(launcher.rank) >= 0 &&
+           number_in(launcher.size) == process.launched;
+  };
+  process.is_supervised = !variable("TORCHELASTIC_RUN_ID").empty() || std::ranges::any_of(kLaunchers, has_started_all);
   return process;
 }
 

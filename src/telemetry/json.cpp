@@ -129,6 +129,7 @@ void each_field(Is<Snapshot> auto& snapshot, const auto& field) {
   field("written", snapshot.written);
   field("folder_clock_lead", snapshot.folder_clock_lead);
   field("has_ended", snapshot.has_ended);
+  field("exit_code", snapshot.exit_code);
   field("endpoints", snapshot.endpoints);
   field("outside_waits", snapshot.outside_waits);
 }

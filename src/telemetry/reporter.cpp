@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <list>
 #include <mutex>
 #include <optional>
@@ -82,10 +83,11 @@ class Reporter {
   }
 
   /// Gives the thread a moment to record the exit, unless the disk has already held it up for longer.
-  void on_exit() {
+  void on_exit(int code) {
     std::unique_lock lock(mutex_);
     if (phase_ != Phase::running) return;
     phase_ = Phase::exiting;
+    exit_code_ = code & 0xff;
     changed_.notify_all();
     answered_.notify_all();
     changed_.wait_until(lock, writing_since_.value_or(SteadyClock::now()) + kMaxWaitAtExit,
@@ -106,7 +108,8 @@ class Reporter {
     // A forked child inherits the handler, which finds the child's own reporter.
     static constinit std::atomic<bool> has_handler = false;
     if (!has_handler.exchange(true))
-      std::ignore = std::atexit([] { despite_exceptions([] { per_process<Reporter>().on_exit(); }); });
+      ::on_exit([](int code, void*) { despite_exceptions([code] { per_process<Reporter>().on_exit(code); }); },
+                nullptr);
   }
 
   void run(const StatusFiles& files, const Snapshot& blank) {
@@ -137,7 +140,7 @@ class Reporter {
       changed_.wait_until(lock, began + interval, [&] { return has_news_ || is_exiting(); });
       if (closed_ < sources_.size())
         changed_.wait_until(lock, began + kMinInterval, [&] { return (is_hurried_ && !was_hurried) || is_exiting(); });
-      if (is_last || (is_exiting() && has_ended && !has_news_)) phase_ = Phase::finished;
+      if (is_last) phase_ = Phase::finished;
     }
     changed_.notify_all();
   }
@@ -158,6 +161,7 @@ class Reporter {
       if (source.latest) samples.push_back(source.latest);
     }
     snapshot.retired = retired_;
+    snapshot.exit_code = exit_code_;
     lock.unlock();
     snapshot.outside_waits = outside_waits();
     EndpointActivity sum;
@@ -198,6 +202,7 @@ class Reporter {
   Phase phase_ = Phase::unstarted;
   std::list<Source> sources_;
   size_t closed_ = 0;
+  int exit_code_ = -1;
   EndpointActivity retired_;
   bool has_news_ = false;
   bool is_hurried_ = false;

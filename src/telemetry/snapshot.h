@@ -37,6 +37,7 @@ struct Snapshot {
   Duration written{};
   Duration folder_clock_lead{};  ///< How far the clock that stamps the folder's files is ahead of that one.
   bool has_ended = false;        ///< It has closed its last endpoint, or has exited.
+  int exit_code = -1;            ///< Negative until it has called exit().
   /// The sums of the counters of endpoints that are no longer listed.
   EndpointActivity retired;
   std::vector<EndpointActivity> endpoints;

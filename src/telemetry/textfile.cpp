@@ -10,7 +10,7 @@ namespace taketurns::telemetry {
 namespace {
 
 constexpr size_t kMaxPeers = 6;
-constexpr size_t kMaxAwaited = 3;
+constexpr size_t kMaxAwaited = 2;
 
 double number(Bytes size) { return static_cast<double>(size.count()); }
 double number(Duration time) { return to_seconds(time); }
@@ -60,11 +60,14 @@ std::string run_of(const Snapshot& snapshot) {
         first = &group;
     }
   }
-  return first == nullptr ? "" : fmt::format("{:x}", first->id);
+  // All ranks must have the same. Without a launcher's count, a group of two may be one link of a pipeline.
+  const int whole = snapshot.process.launched > 1 ? snapshot.process.launched : 3;
+  return first == nullptr || first->size < whole ? "" : fmt::format("{:x}", first->id);
 }
 
 struct Gauges {
-  std::map<int, Duration> waits;  // By the rank that is awaited, which is negative for any.
+  /// By what is awaited: a rank's number, "any" rank, one of a "subgroup", or "data" that need not be due yet.
+  std::map<std::string, Duration> waits;
   Duration current_wait{};
   int peers = 0;
   int silent_peers = 0;
@@ -76,19 +79,21 @@ Gauges gauges_of(const Snapshot& snapshot) {
   for (const Wait& wait : waits_of(snapshot)) {
     if (wait.is_spare) continue;
     const bool names_rank = wait.peer >= 0 && (wait.group == main || wait.group->has_job_ranks);
-    Duration& length = all.waits[names_rank && all.waits.size() < kMaxAwaited ? wait.peer : -1];
+    const bool is_in_subgroup = wait.group != nullptr && main != nullptr && wait.group->size < main->size;
+    const char* const unnamed = is_in_subgroup ? "subgroup" : "any";
+    Duration& length = all.waits[names_rank && all.waits.size() < kMaxAwaited ? std::to_string(wait.peer) : unnamed];
     length = std::max(length, wait.length);
   }
   for (const EndpointActivity& endpoint : snapshot.endpoints) {
     if (endpoint.is_closed || snapshot.has_ended) continue;
     const bool has_begun = !endpoint.sending.empty() || endpoint.received > Bytes();
-    if (endpoint.expects_data && has_begun && is_rank_without_groups(snapshot)) all.waits[-1] = kForever;
+    if (endpoint.expects_data && has_begun && is_rank_without_groups(snapshot)) all.waits["data"] = kForever;
     for (const PeerActivity& peer : endpoint.peers) {
       ++all.peers;
       all.silent_peers += peer.is_silent ? 1 : 0;
     }
   }
-  for (auto& [rank, length] : all.waits) {
+  for (auto& [awaited, length] : all.waits) {
     length = std::min(length, time_without_work(snapshot));
     all.current_wait = std::max(all.current_wait, length);
   }
@@ -148,9 +153,9 @@ std::string to_textfile(const Snapshot& snapshot) {
   add("rank_rejected_packets_total", sum.packets_rejected, "Packets that were malformed, replayed or had another key.");
 
   if (!now.waits.empty()) begin_family("rank_awaiting_seconds", "For how long it has been held up by that rank.");
-  for (const auto& [rank, length] : now.waits) {
-    text += fmt::format("taketurns_rank_awaiting_seconds{{{},{}}} {}\n", labels,
-                        label("awaited", rank < 0 ? "any" : std::to_string(rank)), number(length));
+  for (const auto& [awaited, length] : now.waits) {
+    text +=
+        fmt::format("taketurns_rank_awaiting_seconds{{{},{}}} {}\n", labels, label("awaited", awaited), number(length));
   }
 
   const std::vector<PeerActivity> peers = notable_peers(snapshot);

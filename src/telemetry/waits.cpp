@@ -64,8 +64,9 @@ Duration time_without_work(const Snapshot& snapshot, const std::set<uint64_t>& w
   for (const EndpointActivity& endpoint : snapshot.endpoints) {
     if (endpoint.is_closed) continue;
     if (std::ranges::any_of(endpoint.peers, &PeerActivity::is_delivering)) return {};
+    const bool has_no_calls = groups.empty() || (snapshot.is_merged && endpoint.groups.empty());
     for (const Segment& segment : endpoint.sending) {
-      if (groups.empty() && segment.delivered > Bytes()) least = std::min(least, endpoint.sampled - segment.end);
+      if (has_no_calls && segment.delivered > Bytes()) least = std::min(least, endpoint.sampled - segment.end);
     }
   }
   return std::max(least, Duration());

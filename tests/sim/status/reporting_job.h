@@ -63,8 +63,9 @@ class ReportingJob : public collective::SimulatedJob {
     }
   }
 
-  void exit(int rank) {
+  void exit_with_error(int rank) {
     files_[rank].has_ended = true;
+    files_[rank].exit_code = 1;
     write(rank);
     close(rank);
   }

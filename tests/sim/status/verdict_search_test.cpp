@@ -111,7 +111,7 @@ constexpr std::array kFaults{
     Fault{"ExitUnderALauncher",
           [](ReportingJob& job, int rank) {
             job.detours[rank] = [&job, rank](Communicator&) {
-              job.exit(rank);
+              job.exit_with_error(rank);
               job.after(20ms, [&job] {
                 for (sim::Host& host : job.hosts) host.kill();
               });

@@ -189,6 +189,18 @@ TEST_P(Waits, OnlyAJobThatSaysSoHasEnded) {
   EXPECT_THAT(state(), HasSubstr("job: ended"));
 }
 
+TEST_P(Waits, ExitCodesTellAFailureFromASuccess) {
+  work_until(kStill);
+  for (Snapshot& file : files) std::tie(file.has_ended, file.exit_code) = std::pair(true, 0);
+  files[0].endpoints[0].failure = "its listener's peer has left";
+  files[0].endpoints[0].failed = kSampled;
+  files[0].endpoints[0].has_failed_call = true;
+  EXPECT_THAT(state(), HasSubstr("job: ended"));
+  files[0].endpoints[0].failure.clear();
+  files[1].exit_code = 3;
+  EXPECT_EQ(verdict(files), named("dead", 1));
+}
+
 TEST_P(Waits, ForkedWorkersThatEndWithoutAWordNeedNotHaveFailed) {
   work_until(kStill);
   for (Snapshot& file : files) {
