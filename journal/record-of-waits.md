@@ -23,10 +23,12 @@ A wait is a spare thread's if its process has worked since it began.
 
 ## What remains
 
-Two more facts were added later. If a rank's small messages go on while it waits in a collective of the same group, they are heartbeats, on every rank. And a wait is a spare thread's if a large collective came and went
-during an earlier wait of the same peer and size. Asking which thread waits was dropped on paper: a pipeline's threads would pass for spare ones.
+A wait is also a spare thread's if a larger collective came and went during the last wait of the same peer and size. Asking which thread waits was dropped on paper: a pipeline's threads would pass for spare ones.
 
-The alert still misses the first case, since the stuck rank's own file shows no collective. A job whose spare threads begin their first wait after its last call, and which then computes for 15 s, shows as hung.
+A heartbeat in the job's own group still hides a hang. One attempt took small messages for heartbeats if they went on while their rank waited in a collective of that group. It found the hang, but called a healthy
+queue of tasks hung (`status/status-calls-a-work-queue-hung`), whose files are the same. A false hang gets a good job killed, so it was undone.
+
+A job whose spare threads begin their first wait after its last call, and which then computes for 15 s, shows as hung.
 
 ## The search
 

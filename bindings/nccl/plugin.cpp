@@ -32,6 +32,7 @@ bool Comm::is_established() {
   const bool is_ready = connection().is_established();
   if (is_ready) wait_.reset();
   if (!is_ready && !wait_) wait_.emplace();
+  if (wait_) wait_->renew();
   return is_ready;
 }
 

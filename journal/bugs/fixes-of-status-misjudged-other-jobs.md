@@ -15,6 +15,9 @@ The tester of those fixes, and for the last row 20 runs of a script on loaded co
 | `alert-misses-a-hang-in-an-unnamed-pipeline` | Each stage took `run` from another group. | Only a group of the whole job gives it. |
 | `alert-calls-an-nccl-job-that-posts-ahead-deadlocked`, `alert-calls-a-rank-outside-a-subgroup-hung` | All waits without a named peer were alike. | A posted receive shows no deadlock. A wait in a subgroup counts only if no rank works. |
 | `status-calls-nccl-work-beside-a-barrier-hung`, `status-blames-a-rank-that-waits-in-the-other-backend` | One backend's facts replaced the other's. | Both count. |
+| `second-backend-hides-an-nccl-straggler`, `job-with-both-backends-stays-failed` | The same. | The same. |
+| `abandoned-nccl-connect-is-a-wait-for-good` | Old NCCL drops a connection without a word. | The wait lapses 3 s after the last poll. |
+| `status-calls-a-work-queue-hung` | Its messages passed for heartbeats. | [That rule was undone](../record-of-waits.md#what-remains). |
 | `status-blames-the-nccl-rank-that-awaits-a-connection`, once in 20 | A job's first pauses were taken for its rhythm. | A rank that expects data is blamed by them only if all do. |
 
 ## Cost

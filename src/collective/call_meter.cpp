@@ -43,7 +43,6 @@ CallMeter::~CallMeter() {
   if (meter_ == nullptr) return;
   meter_->waiting().update(core_.now(), -std::exchange(unfinished_, 0));
   messages_.clear();
-  collective_attention_ = nullptr;
   meter_->remove_group(entry_);
 }
 
@@ -53,13 +52,11 @@ Completion CallMeter::collective(const Plan& plan, Completion completion) {
   for (const Input& input : plan.inputs) size += Bytes(input.size());
   for (const Output& output : plan.outputs) size += Bytes(output.size());
   group_.carried += size;
-  collective_attention_ = completion.attention;
   completion.finish = [this, size, began = core_.now(), finish = std::move(completion.finish)](
                           const std::optional<Error>& error, int source) {
     end_call();
     if (!error && group_.finished++ > 0) meter_->on_collective();
     if (!error && size > kMaxHeartbeat) meter_->on_step(began, size);
-    if (!error) last_large_success_ = core_.awake();
     if (is_failure(error) && group_.failed_collective == 0) group_.failed_collective = group_.finished + 1;
     note(error, began);
     finish(error, source);
@@ -77,7 +74,7 @@ void CallMeter::begin_call() {
 
 void CallMeter::end_call() {
   if (meter_ == nullptr) return;
-  if (--unfinished_ == 0) collective_attention_ = nullptr;
+  --unfinished_;
   oldest_since_ = core_.awake();
   meter_->waiting().update(core_.now(), -1);
 }
@@ -93,7 +90,6 @@ Completion CallMeter::message(int peer, size_t size, Completion completion) {
     // A spare receive fails when its peer leaves at the job's end, and nobody need ask for its result.
     const bool is_needed = waited > Duration() || std::ranges::count(group_.dead, entry->peer) > 0;
     if (is_failure(error) && is_needed && group_.failed_peer < 0) group_.failed_peer = entry->peer;
-    if (!error && Bytes(entry->size) > kMaxHeartbeat) last_large_success_ = core_.awake();
     std::erase(listeners_, std::pair(entry->peer, entry->size));
     if (meter_->has_stepped_since(core_.now() - waited, Bytes(entry->size)) && listeners_.size() < kMaxMessageWaits)
       listeners_.emplace_back(entry->peer, entry->size);
@@ -143,8 +139,6 @@ GroupActivity CallMeter::describe() const {
   GroupActivity group = group_;
   if (unfinished_ > 0) group.collective_wait = core_.awake() - oldest_since_;
   if (group.successes > 0) group.since_success = core_.awake() - last_success_;
-  group.since_large_success = core_.awake() - last_large_success_;
-  group.is_collective_awaited = collective_attention_ && collective_attention_().waited > Duration();
   int left = kMaxMessagesRead;
   for (auto message = messages_.begin(); message != messages_.end() && left-- > 0; ++message) {
     const Duration waited = message->attention().waited;

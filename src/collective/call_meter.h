@@ -48,12 +48,10 @@ class CallMeter {
   std::vector<int> job_ranks_;
   GroupActivity group_;
   int unfinished_ = 0;
-  Time oldest_since_;  // These three are by Core::awake().
+  Time oldest_since_;  // These two are by Core::awake().
   Time last_success_;
-  Time last_large_success_;
   std::vector<std::pair<int, size_t>> listeners_;  // See MessageWait::is_listening.
   std::list<Message> messages_;
-  std::function<Attention()> collective_attention_;  // Of the latest, while any is unfinished.
   Meter::Groups::iterator entry_;
 };
 

@@ -76,11 +76,9 @@ struct GroupActivity {
   uint64_t called = 0;  ///< Collectives, with the join as the first, and a change of generation as the last.
   uint64_t finished = 0;
   Duration collective_wait{};              ///< For how long the oldest unfinished one has been the oldest.
-  bool is_collective_awaited = false;      ///< A thread or a callback waits for the latest.
   std::vector<MessageWait> message_waits;  ///< The first few.
   uint64_t successes = 0;                  ///< Of collectives, sends and receives.
   Duration since_success{};
-  Duration since_large_success{};  ///< Of a collective, or of a message that is too large for a heartbeat.
   Bytes carried;                   ///< The sizes of the buffers that its calls were given.
   uint64_t failed_collective = 0;  ///< The first to fail, counted as in `called`.
   int failed_peer = -1;            ///< That of the first send or receive to fail.

@@ -66,6 +66,9 @@ struct Rank {
 
 struct Job {
   bool is_running() const { return std::ranges::any_of(ranks, &Rank::is_running); }
+  bool has_both_backends() const {
+    return std::ranges::any_of(ranks, [](const Rank& rank) { return rank.snapshot->is_merged; });
+  }
   uint32_t user() const { return ranks.front().snapshot->user; }
   double written() const { return std::ranges::max_element(ranks, {}, &Rank::written)->written; }
 

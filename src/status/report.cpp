@@ -43,8 +43,7 @@ std::string describe_job(const Report& report, size_t index, bool shows_user) {
   if (!stale.empty()) text += fmt::format("  There is no recent file from {}.\n", name_ranks(job, stale));
   if (traffic.period > 0) {
     // Without groups, the files do not show how much of a delay the job's computing hides.
-    const bool is_upper_bound =
-        traffic.lost_part > 0 && (job.ranks.front().groups.empty() || job.ranks.front().snapshot->is_merged);
+    const bool is_upper_bound = traffic.lost_part > 0 && (job.ranks.front().groups.empty() || job.has_both_backends());
     const std::string bursts = fmt::format("{} every {}, ", to_string(Bytes(1) * std::min(traffic.burst_bytes, 1e18)),
                                            time_text(traffic.period));
     text += fmt::format("  It sends {}for {:.0f}% of its time, and loses {}{:.1f}% of its time to other jobs.\n",

@@ -129,8 +129,7 @@ Stall find_stall(const Job& job) {
   if (std::optional<Finding> failure = find_failure(job)) return {.hang = std::move(failure)};
   const bool has_groups = std::ranges::any_of(job.ranks, [](const Rank& rank) { return !rank.groups.empty(); });
   std::optional<Standstill> still = has_groups ? standstill_of_groups(job) : std::nullopt;
-  const bool has_plugin = std::ranges::any_of(job.ranks, [](const Rank& rank) { return rank.snapshot->is_merged; });
-  if (!has_groups || has_plugin) {
+  if (!has_groups || job.has_both_backends()) {
     // A rank that a group waits for may itself be waiting in NCCL, and the other way round.
     std::optional<Standstill> inferred = standstill_of_flows(job);
     if (inferred && still)

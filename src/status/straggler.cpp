@@ -190,10 +190,11 @@ std::vector<Pause> long_pauses(const Rank& rank) {
   return without_waits(pauses, rank.waiting);
 }
 
-std::vector<Finding> find_stragglers(const Job& job) {
-  const bool has_groups = std::ranges::any_of(job.ranks, [](const Rank& rank) { return !rank.waiting.empty(); });
+namespace {
+
+std::vector<Finding> stragglers_by(const Job& job, std::vector<Lateness> (*measure)(const Job&, double window)) {
   for (const double window : kWindows) {
-    const std::vector<Lateness> all = has_groups ? lateness_in_groups(job, window) : lateness_in_flows(job, window);
+    const std::vector<Lateness> all = measure(job, window);
     const std::vector<double> slowness = slowness_of(all);
     const double worst = std::ranges::max(slowness);
     if (worst <= 0) continue;
@@ -207,6 +208,15 @@ std::vector<Finding> find_stragglers(const Job& job) {
                          name_ranks(job, ranks), 100 * worst)}};
   }
   return {};
+}
+
+}  // namespace
+
+std::vector<Finding> find_stragglers(const Job& job) {
+  if (std::ranges::all_of(job.ranks, [](const Rank& rank) { return rank.waiting.empty(); }))
+    return stragglers_by(job, lateness_in_flows);
+  std::vector<Finding> found = stragglers_by(job, lateness_in_groups);
+  return found.empty() && job.has_both_backends() ? stragglers_by(job, lateness_in_flows) : found;
 }
 
 }  // namespace taketurns::status

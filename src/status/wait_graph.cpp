@@ -22,9 +22,8 @@ struct Need {
   double length = 0;
 };
 
-bool is_working(const Rank& rank, const std::set<uint64_t>& with_heartbeats) {
-  return rank.is_running() &&
-         to_seconds(telemetry::time_without_work(*rank.snapshot, with_heartbeats)) - rank.sampled < kStaleAfter;
+bool is_working(const Rank& rank) {
+  return rank.is_running() && to_seconds(telemetry::time_without_work(*rank.snapshot)) - rank.sampled < kStaleAfter;
 }
 
 class WaitGraph {
@@ -33,13 +32,7 @@ class WaitGraph {
     for (const Flow& flow : job.flows) {
       if (flow.is_delivering && job.ranks[flow.from].is_running()) delivering_.insert(std::minmax(flow.from, flow.to));
     }
-    std::set<uint64_t> with_heartbeats;
-    for (const Rank& rank : job.ranks) {
-      for (const GroupActivity& group : rank.groups) {
-        if (telemetry::shows_heartbeats(group)) with_heartbeats.insert(group.id);
-      }
-    }
-    for (const Rank& rank : job.ranks) is_working_.push_back(is_working(rank, with_heartbeats));
+    for (const Rank& rank : job.ranks) is_working_.push_back(is_working(rank));
     for (const auto& [one, other] : delivering_) is_working_[one] = is_working_[other] = true;
     add_waits([](const Wait& wait) { return !wait.is_spare; });
     // A program may start a collective long before it needs the result.

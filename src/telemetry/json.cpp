@@ -79,11 +79,9 @@ void each_field(Is<GroupActivity> auto& group, const auto& field) {
   field("called", group.called);
   field("finished", group.finished);
   field("collective_wait", group.collective_wait);
-  field("is_collective_awaited", group.is_collective_awaited);
   field("message_waits", group.message_waits);
   field("successes", group.successes);
   field("since_success", group.since_success);
-  field("since_large_success", group.since_large_success);
   field("carried", group.carried);
   field("failed_collective", group.failed_collective);
   field("failed_peer", group.failed_peer);

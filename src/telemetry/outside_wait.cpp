@@ -10,9 +10,17 @@
 namespace taketurns {
 namespace {
 
+constexpr Duration kLapseAfter = std::chrono::seconds(3);
+
+struct Entry {
+  Time began;
+  std::vector<int> ranks;
+  Time lapses = kNever;
+};
+
 struct Registry {
   std::mutex mutex;
-  std::map<const OutsideWait*, std::pair<Time, std::vector<int>>> waits;
+  std::map<const OutsideWait*, Entry> waits;
 };
 
 }  // namespace
@@ -21,7 +29,7 @@ OutsideWait::OutsideWait(std::vector<int> ranks) {
   despite_exceptions([&] {
     auto& registry = per_process<Registry>();
     const std::lock_guard lock(registry.mutex);
-    registry.waits.try_emplace(this, std::chrono::steady_clock::now(), std::move(ranks));
+    registry.waits.try_emplace(this, Entry{std::chrono::steady_clock::now(), std::move(ranks)});
   });
 }
 
@@ -33,14 +41,22 @@ OutsideWait::~OutsideWait() {
   });
 }
 
+void OutsideWait::renew() {
+  auto& registry = per_process<Registry>();
+  const std::lock_guard lock(registry.mutex);
+  if (const auto found = registry.waits.find(this); found != registry.waits.end())
+    found->second.lapses = std::chrono::steady_clock::now() + kLapseAfter;
+}
+
 std::vector<telemetry::RanksWait> telemetry::outside_waits() {
   auto& registry = per_process<Registry>();
   const std::lock_guard lock(registry.mutex);
   const Time now = std::chrono::steady_clock::now();
   std::map<std::vector<int>, Duration> longest;
   for (const auto& [owner, wait] : registry.waits) {
-    Duration& length = longest[wait.second];
-    length = std::max(length, now - wait.first);
+    if (now > wait.lapses) continue;
+    Duration& length = longest[wait.ranks];
+    length = std::max(length, now - wait.began);
   }
   std::vector<RanksWait> waits;
   waits.reserve(longest.size());

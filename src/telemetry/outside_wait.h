@@ -12,6 +12,10 @@ class OutsideWait {
   OutsideWait(const OutsideWait&) = delete;
   OutsideWait& operator=(const OutsideWait&) = delete;
   ~OutsideWait();
+
+  /// For a caller that polls, and may stop without a word. From now on, the wait shows only for a few seconds after
+  /// each call.
+  void renew();
 };
 
 }  // namespace taketurns

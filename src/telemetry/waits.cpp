@@ -16,31 +16,23 @@ std::vector<const GroupActivity*> groups_of(const Snapshot& snapshot) {
   return groups;
 }
 
-Duration time_without_calls(const std::vector<const GroupActivity*>& groups,
-                            const std::set<uint64_t>& with_heartbeats) {
+Duration time_without_calls(const std::vector<const GroupActivity*>& groups) {
   Bytes most;
   for (const GroupActivity* group : groups) most = std::max(most, group->is_over ? Bytes() : group->carried);
   Duration least = kForever;
   for (const GroupActivity* group : groups) {
     const bool is_light = static_cast<uint64_t>(group->carried.count() / kMaxHeartbeat.count()) <= group->successes;
     const bool is_aside = is_light && group->carried.count() < most.count() / kFarBusier;
-    const bool has_heartbeats = shows_heartbeats(*group) || with_heartbeats.contains(group->id);
-    if (group->successes > 0 && !is_aside)
-      least = std::min(least, has_heartbeats ? group->since_large_success : group->since_success);
+    if (group->successes > 0 && !is_aside) least = std::min(least, group->since_success);
   }
   return least;
 }
 
 }  // namespace
 
-bool shows_heartbeats(const GroupActivity& group) {
-  const Duration well_within = group.collective_wait - kInterval;
-  return group.is_collective_awaited && group.since_success < well_within && group.since_large_success >= well_within;
-}
-
 std::vector<Wait> waits_of(const Snapshot& snapshot) {
   const std::vector<const GroupActivity*> groups = groups_of(snapshot);
-  const Duration without_calls = time_without_calls(groups, {});
+  const Duration without_calls = time_without_calls(groups);
   std::vector<Wait> waits;
   const auto add = [&](Wait wait) {
     wait.is_spare |= without_calls < wait.length - kInterval;
@@ -57,9 +49,9 @@ std::vector<Wait> waits_of(const Snapshot& snapshot) {
   return waits;
 }
 
-Duration time_without_work(const Snapshot& snapshot, const std::set<uint64_t>& with_heartbeats) {
+Duration time_without_work(const Snapshot& snapshot) {
   const std::vector<const GroupActivity*> groups = groups_of(snapshot);
-  Duration least = std::min(time_without_calls(groups, with_heartbeats), snapshot.written - snapshot.started);
+  Duration least = std::min(time_without_calls(groups), snapshot.written - snapshot.started);
   if (groups.empty()) least = std::min(least, snapshot.without_traffic);
   for (const EndpointActivity& endpoint : snapshot.endpoints) {
     if (endpoint.is_closed) continue;

@@ -1,8 +1,6 @@
 // What one process waits for, and when it last worked. `status` and the alerts both judge by this.
 #pragma once
 
-#include <set>
-
 #include "telemetry/snapshot.h"
 
 namespace taketurns::telemetry {
@@ -28,11 +26,7 @@ std::vector<Wait> waits_of(const Snapshot& snapshot);
 
 /// The time from its last work to its last sample. Work is a call that succeeds, or data that is being delivered.
 /// A group that only carries heartbeats or figures beside a far busier one does none.
-/// Nor do small messages in the groups `with_heartbeats`.
-Duration time_without_work(const Snapshot& snapshot, const std::set<uint64_t>& with_heartbeats = {});
-
-/// Whether the group's small messages go on while it waits in a collective. They are then another thread's heartbeats.
-bool shows_heartbeats(const GroupActivity& group);
+Duration time_without_work(const Snapshot& snapshot);
 
 /// Whether it is a rank that uses streams in place of groups, as under NCCL.
 bool is_rank_without_groups(const Snapshot& snapshot);

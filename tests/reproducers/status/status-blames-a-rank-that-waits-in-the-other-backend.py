@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
-"""A job has a group and the NCCL plugin. Rank 1 gets stuck. Rank 2 waits for it under NCCL, and rank 0 in a barrier of the
-group, as its file records. `status` says that rank 0 too is stuck in the application. CONTROL=1 has both wait in the
-barrier."""
+"""A job has a group and the NCCL plugin. Rank 1 gets stuck. Rank 2 waits for it under NCCL, and rank 0 in a barrier of
+the group, as its file records. `status` says that rank 0 too is stuck in the application. CONTROL=1 has both wait in
+the barrier."""
 
 import pathlib
 import sys

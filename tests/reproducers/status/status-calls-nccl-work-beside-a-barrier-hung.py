@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
-"""A job has a group and the NCCL plugin. Rank 0 waits in a barrier of the group, while ranks 1 and 2 evaluate under NCCL,
-with a call every 2 s. `status` says that the job is hung, since it counts no NCCL traffic as work once a process has a
-group. CONTROL=1 evaluates through a group."""
+"""A job has a group and the NCCL plugin. Rank 0 waits in a barrier of the group, while ranks 1 and 2 evaluate under
+NCCL, with a call every 2 s. `status` says that the job is hung, since it counts no NCCL traffic as work once a process
+has a group. CONTROL=1 evaluates through a group."""
 
 import pathlib
 import sys

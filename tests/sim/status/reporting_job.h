@@ -50,7 +50,7 @@ class ReportingJob : public collective::SimulatedJob {
   const Snapshot& file(int rank) const { return files_[rank]; }
 
   /// Each rank sends the next so many small messages, and another thread there is always waiting for one.
-  void start_heartbeats(Duration interval, int count = 100) {
+  void start_heartbeats(Duration interval, int count) {
     for (int rank = 0; rank < size(); ++rank) {
       listen(rank);
       for (int beat = 1; beat <= count; ++beat) {

@@ -47,12 +47,6 @@ constexpr std::array kFaults{
             job.detours[rank] = [](Communicator&) {};
             return Truth{"stuck", {rank}, {"TaketurnsRankHung"}};
           }},
-    Fault{"StuckBesideHeartbeats",
-          [](ReportingJob& job, int rank) {
-            job.start_heartbeats(1s);
-            job.detours[rank] = [](Communicator&) {};
-            return Truth{"stuck", {rank}, {}, {"TaketurnsRankHung"}};
-          }},
     Fault{"LongComputingBesideListeners",
           [](ReportingJob& job, int) {
             if (Bytes(job.data[0].size()) > kMaxHeartbeat) job.start_heartbeats(3s, /*count=*/2);
