@@ -1,7 +1,6 @@
 # taketurns_write_exports(FILE) writes the linker's version script, which exports only what the public headers declare.
 function(taketurns_write_exports output)
   file(GLOB headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/include/taketurns/*.h)
-  list(APPEND headers ${PROJECT_SOURCE_DIR}/src/telemetry/outside_wait.h) # The PyTorch backend uses it.
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${headers})
   list(FILTER headers EXCLUDE REGEX "/taketurns\\.h$")
   foreach(header IN LISTS headers)

@@ -9,14 +9,14 @@ groups:
         expr: rate(taketurns_rank_waiting_seconds_total[2m]) and rate(taketurns_rank_collectives_total[2m]) > 0 and taketurns:live
       # A process with both a group and the NCCL plugin has two sets of series. These two join them.
       - record: taketurns:current_wait
-        expr: max by (training_job, run, host, rank) (taketurns_rank_current_wait_seconds and taketurns:live)
+        expr: max by (training_job, run, host, rank, pid) (taketurns_rank_current_wait_seconds and taketurns:live)
       - record: taketurns:inactive
-        expr: min by (training_job, run, host, rank) (taketurns_rank_inactive_seconds and taketurns:live)
+        expr: min by (training_job, run, host, rank, pid) (taketurns_rank_inactive_seconds and taketurns:live)
       - record: taketurns:long_wait
         expr: taketurns_rank_awaiting_seconds > 15 and on (host, process) taketurns:live
       - alert: TaketurnsRankHung
         expr: >-
-          taketurns:live and on (training_job, run, host, rank) (taketurns:current_wait == 0 and taketurns:inactive > 15)
+          taketurns:live and on (training_job, run, host, rank, pid) (taketurns:current_wait == 0 and taketurns:inactive > 15)
           and (taketurns:live and on (training_job, run) taketurns:long_wait{awaited=~"any|data"}
           or taketurns:live and on (training_job, run) taketurns:long_wait{awaited="subgroup"}
           unless on (training_job, run) taketurns:inactive{rank!=""} < 15

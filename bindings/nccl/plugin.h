@@ -6,7 +6,7 @@
 #include "nccl/connection.h"
 #include "nccl/engines.h"
 #include "os/home_process.h"
-#include "telemetry/outside_wait.h"
+#include "taketurns/outside_wait.h"
 
 namespace taketurns::nccl {
 

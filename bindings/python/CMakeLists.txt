@@ -33,7 +33,6 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/include include DESTINATION taketurns ${
 install(FILES ${PROJECT_SOURCE_DIR}/src/base/per_process.h ${PROJECT_SOURCE_DIR}/src/base/despite_exceptions.h
               ${PROJECT_SOURCE_DIR}/src/base/prepare_to_throw.h ${PROJECT_SOURCE_DIR}/src/base/steady_condition.h
         DESTINATION taketurns/include/base ${in_wheel})
-install(FILES ${PROJECT_SOURCE_DIR}/src/telemetry/outside_wait.h DESTINATION taketurns/include/telemetry ${in_wheel})
 install(TARGETS taketurns_python LIBRARY DESTINATION taketurns ${in_wheel})
 install(TARGETS taketurns_shared LIBRARY DESTINATION taketurns/lib ${in_wheel} NAMELINK_SKIP)
 install(CODE "set(python [[${Python_EXECUTABLE}]])\nset(scratch [[${CMAKE_CURRENT_BINARY_DIR}]])" ${in_wheel})

@@ -18,6 +18,8 @@ The tester of those fixes, and for the last row 20 runs of a script on loaded co
 | `second-backend-hides-an-nccl-straggler`, `job-with-both-backends-stays-failed` | The same. | The same. |
 | `abandoned-nccl-connect-is-a-wait-for-good` | Old NCCL drops a connection without a word. | The wait lapses 3 s after the last poll. |
 | `status-calls-a-work-queue-hung` | Its messages passed for heartbeats. | [That rule was undone](../record-of-waits.md#what-remains). |
+| `status-calls-a-cancelled-job-failed` | The first of several ranks to go was blamed. | The job is `unknown` if a second one was seen to go. |
+| `healthy-namesake-silences-the-hang-alert` | The rules joined the processes of one name, host and rank. | They join by a new label, `pid`. |
 | `status-blames-the-nccl-rank-that-awaits-a-connection`, once in 20 | A job's first pauses were taken for its rhythm. | A rank that expects data is blamed by them only if all do. |
 
 ## Cost
@@ -30,4 +32,4 @@ The scripts, and `Recorded/Waits.ExitCodes*`.
 
 ## Still open
 
-`status/status-calls-a-cancelled-job-failed`. If a scheduler signals the ranks 30 ms apart, their files are the same as after a death under torchrun, so the finding names both causes.
+If a cancellation takes just one rank a moment before the rest, the files are the same as after a death under torchrun. The finding names both causes.

@@ -18,7 +18,7 @@ An `OutsideWait` records the ranks that a process waits for, for as long as it l
 
 ## Cost
 
-The library exports one more class, for the PyTorch backend. A wait in `init_process_group` is still not shown, since no rank has a file by then.
+One more public header, for the PyTorch backend. A wait in `init_process_group` is still not shown, since no rank has a file by then.
 
 ## Test
 

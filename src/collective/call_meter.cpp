@@ -112,9 +112,10 @@ void CallMeter::on_withdrawn(uint64_t id) {
 
 void CallMeter::on_vanished(int rank, bool has_vanished) {
   if (meter_ == nullptr) return;
-  if (has_vanished ? group_.first_gone >= 0 : group_.first_gone != job_rank(rank)) return;
-  group_.first_gone = has_vanished ? job_rank(rank) : -1;
-  meter_->on_death();
+  const size_t before = group_.gone.size();
+  if (!has_vanished) std::erase(group_.gone, job_rank(rank));
+  if (has_vanished && before < 2) group_.gone.push_back(job_rank(rank));
+  if (group_.gone.size() != before) meter_->on_death();
 }
 
 void CallMeter::on_death(int rank) {

@@ -83,7 +83,7 @@ struct GroupActivity {
   uint64_t failed_collective = 0;  ///< The first to fail, counted as in `called`.
   int failed_peer = -1;            ///< That of the first send or receive to fail.
   std::vector<int> dead;           ///< The first few, in the order in which they were noticed.
-  int first_gone = -1;  ///< The first rank whose connection closed without a goodbye. That shows sooner than a death.
+  std::vector<int> gone;  ///< The first two whose connections closed without a goodbye. That shows sooner than a death.
 };
 
 struct EndpointActivity {

@@ -49,9 +49,9 @@ Ranks named_in_groups(const Job& job, const auto& pick) {
 
 int first_death(const GroupActivity& group) { return group.dead.empty() ? -1 : group.dead.front(); }
 
-int first_gone(const Rank& rank) {
+std::vector<int> seen_to_go(const Rank& rank) {
   const GroupActivity* main = telemetry::main_group(*rank.snapshot);
-  return main != nullptr ? main->first_gone : -1;
+  return main != nullptr ? main->gone : std::vector<int>();
 }
 
 /// A launcher stops the other ranks sooner than they can confirm a death. So this takes the ranks that they saw go just
@@ -59,10 +59,13 @@ int first_gone(const Rank& rank) {
 Ranks first_to_go(const Job& job) {
   std::set<int> named;
   for (const Rank& rank : job.ranks) {
-    if (was_stopped(rank)) named.insert(first_gone(rank));
+    const std::vector<int> gone = seen_to_go(rank);
+    if (was_stopped(rank)) named.insert(gone.begin(), gone.end());
   }
+  // It stops them all at once. Ranks that were seen to go one after another may all have been cancelled.
+  if (named.size() > 1) return {};
   return ranks_where(job, [&](const Rank& rank, size_t) {
-    return rank.is_stale() && rank.number >= 0 && named.contains(rank.number) && first_gone(rank) < 0 &&
+    return rank.is_stale() && rank.number >= 0 && named.contains(rank.number) && seen_to_go(rank).empty() &&
            rank.written > job.written() - kStaleAfter;
   });
 }
@@ -77,7 +80,7 @@ std::optional<Finding> find_death_before_a_stop(const Job& job) {
     });
     return was_stopped(rank) && !has_gone_on ? first_death(group) : -1;
   });
-  const char* const doubt = dead.empty() ? " A job that is cancelled host by host looks the same." : "";
+  const char* const doubt = dead.empty() ? " A job that is cancelled can look the same." : "";
   if (dead.empty()) dead = first_to_go(job);
   if (dead.empty()) return std::nullopt;
   return Finding{Kind::dead, dead,

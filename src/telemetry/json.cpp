@@ -86,7 +86,7 @@ void each_field(Is<GroupActivity> auto& group, const auto& field) {
   field("failed_collective", group.failed_collective);
   field("failed_peer", group.failed_peer);
   field("dead", group.dead);
-  field("first_gone", group.first_gone);
+  field("gone", group.gone);
 }
 
 void each_field(Is<EndpointActivity> auto& endpoint, const auto& field) {

@@ -1,4 +1,4 @@
-#include "telemetry/outside_wait.h"
+#include "taketurns/outside_wait.h"
 
 #include <map>
 #include <mutex>

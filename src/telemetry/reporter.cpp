@@ -28,6 +28,7 @@ using SteadyClock = std::chrono::steady_clock;
 constexpr Duration kTimeToAnswer = 250ms;
 // Endpoints that come and go quickly cause no more writes than this allows.
 constexpr Duration kMinInterval = 200ms;
+constexpr int kMaxHurriedInARow = 2;
 constexpr Duration kMaxWaitAtExit = 100ms;
 constexpr Duration kSweepAfter = 10s;
 constexpr size_t kMaxClosedListed = 8;
@@ -113,11 +114,12 @@ class Reporter {
   }
 
   void run(const StatusFiles& files, const Snapshot& blank) {
+    int hurried_in_a_row = 0;
     Time sweep_at = SteadyClock::now() + kSweepAfter;
     std::unique_lock lock(mutex_);
     while (phase_ != Phase::finished) {
       const Time began = SteadyClock::now();
-      const bool was_hurried = std::exchange(is_hurried_, false);
+      hurried_in_a_row = std::exchange(is_hurried_, false) ? hurried_in_a_row + 1 : 0;
       ask_all(lock);
       const bool is_last = phase_ == Phase::exiting;
       const bool has_ended = is_last || closed_ == sources_.size();
@@ -139,7 +141,8 @@ class Reporter {
       const Duration interval = has_ended && is_written ? kForever : is_idle_ ? kIdleInterval : kInterval;
       changed_.wait_until(lock, began + interval, [&] { return has_news_ || is_exiting(); });
       if (closed_ < sources_.size())
-        changed_.wait_until(lock, began + kMinInterval, [&] { return (is_hurried_ && !was_hurried) || is_exiting(); });
+        changed_.wait_until(lock, began + kMinInterval,
+                            [&] { return (is_hurried_ && hurried_in_a_row < kMaxHurriedInARow) || is_exiting(); });
       if (is_last) phase_ = Phase::finished;
     }
     changed_.notify_all();

@@ -115,10 +115,10 @@ Duration time_since_sending(const Snapshot& snapshot) {
 std::string to_textfile(const Snapshot& snapshot) {
   const ProcessIdentity& process = snapshot.process;
   // Prometheus keeps the label `job` for the target that it scrapes.
-  const std::string labels =
-      fmt::format("{},{},{},{},{}", label("training_job", process.job), label("run", run_of(snapshot)),
-                  label("rank", rank_text(rank_of(snapshot))), label("host", process.host),
-                  label("process", fmt::format("{}-{:08x}", process.pid, process.instance)));
+  const std::string labels = fmt::format("{},{},{},{},{},{}", label("training_job", process.job),
+                                         label("run", run_of(snapshot)), label("rank", rank_text(rank_of(snapshot))),
+                                         label("host", process.host), label("pid", std::to_string(process.pid)),
+                                         label("process", fmt::format("{}-{:08x}", process.pid, process.instance)));
   std::string text;
   // Never change a help text. node_exporter drops the series of all files whose text differs from the first one's.
   const auto begin_family = [&text](std::string_view name, std::string_view help) {

@@ -112,6 +112,14 @@ constexpr std::array kFaults{
             };
             return Truth{"dead", {rank}};
           }},
+    Fault{"CancelledRankByRank",
+          [](ReportingJob& job, int) {
+            for (int rank = 0; rank < job.size(); ++rank) {
+              job.detours[rank] = [](Communicator&) {};
+              job.after(2s + rank * 30ms, [&job, rank] { job.kill_visibly(rank); });
+            }
+            return Truth();
+          }},
     Fault{"AllKilled",
           [](ReportingJob& job, int) {
             for (sim::Host& host : job.hosts) host.kill();

@@ -207,7 +207,7 @@ TEST_P(Waits, ForkedWorkersThatEndWithoutAWordNeedNotHaveFailed) {
     age(file, kStill);
     file.process.is_supervised = false;
   }
-  group(files[0]).dead = {group(files[0]).first_gone = 1};
+  group(files[0]).dead = group(files[0]).gone = {1};
   EXPECT_THAT(state(), HasSubstr("job: unknown"));
 }
 

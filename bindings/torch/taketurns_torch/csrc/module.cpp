@@ -18,7 +18,7 @@
 #include "leaving.h"
 #include "log.h"
 #include "signals.h"
-#include "telemetry/outside_wait.h"
+#include "taketurns/outside_wait.h"
 
 namespace taketurns::pytorch {
 namespace {

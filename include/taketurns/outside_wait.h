@@ -1,3 +1,4 @@
+// For bindings to frameworks, whose ranks also wait for each other outside of groups. See docs/status.md.
 #pragma once
 
 #include <vector>
