@@ -33,3 +33,4 @@ The scripts, and `Recorded/Waits.ExitCodes*`.
 ## Still open
 
 If a cancellation takes just one rank a moment before the rest, the files are the same as after a death under torchrun. The finding names both causes.
+That also happens if the second rank's end is not written in time: `status/status-calls-a-cancelled-job-failed` has 30 ms for it, and still failed in two of three runs on loaded cores.
