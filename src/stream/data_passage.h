@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/flagged_lines.h"
 #include "platform/timer.h"
 
 namespace taketurns {
@@ -38,7 +39,8 @@ class DataPassage {
   /// smaller ones arrive, it has done so only until it last lost one as large, since none may have been tried since.
   Duration blocked_for(const LostData& lost) const {
     const Event arrival = last_of(arrivals_, lost.datagram).value_or(Event{.time = Time::min()});
-    const std::optional<Event> loss = last_of(losses_, lost.datagram);
+    // Data that goes in whole lines falls short of the MTU by up to one.
+    const std::optional<Event> loss = last_of(losses_, lost.datagram - std::min<uint32_t>(lost.datagram, kFlaggedLine));
     const bool is_untried = loss && !arrivals_.empty() && arrivals_.back().time > loss->time;
     const Duration excused = paused_for() - std::max(lost.paused_by_last, arrival.paused_for);
     return (is_untried ? loss->time : clock_.awake()) - std::max(lost.first_sent, arrival.time) - excused;
