@@ -7,6 +7,8 @@ namespace {
 
 // A fast sender polls for this long after it last had data to send, so a silent peer does not keep it awake.
 constexpr Duration kPollingLease = std::chrono::milliseconds(1);
+// A flow sends at up to this many times a policer's rate, when it measures that.
+constexpr int kPolicedPacketsPerProbe = 4;
 
 bool is_active(const FlowControl::Demand& demand) { return demand.has_data || demand.in_flight > Bytes(); }
 
@@ -173,6 +175,10 @@ Time FlowControl::next_batch_at() const {
     return context_.clock.now();
   if (!demand_.has_data || demand_.in_flight >= window()) return kNever;
   return is_paced_ ? pacer_.free_at() - context_.nic.lead() : context_.clock.now();
+}
+
+Duration FlowControl::least_probe_gap() const {
+  return is_policed() ? demand_.packet * kPolicedPacketsPerProbe / status().policer_rate : Duration{};
 }
 
 // A flow that has queued data ahead cannot react faster than that queue drains, so larger batches cost it nothing.

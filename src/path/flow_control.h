@@ -42,6 +42,9 @@ class FlowControl {
   bool ack_is_delayed() const { return sizer_.ack_is_delayed(); }
   /// How often to probe the path's delay while the flow waits with nothing in flight.
   Duration probe_interval() const { return allowance_.probe_interval; }
+  bool is_policed() const { return status().policer_rate > Rate(); }
+  /// A policer may count packets, and then charges a probe as much as data. So it gets few of them.
+  Duration least_probe_gap() const;
 
   /// Call this for everything that the session sends. Returns how long it waits behind the endpoint's own packets.
   Duration on_sent(Traffic traffic, Bytes size, Time sent, const Nic::Use& nic);

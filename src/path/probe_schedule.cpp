@@ -9,6 +9,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaxProbeInterval = 50ms;
 constexpr Duration kUnforeseenQueue = 100us;
+// A flow in an incast can lose all its data for many rounds and see no queue. It would starve if it waited.
+constexpr int kRoundsToWait = 16;
+constexpr int kPolicedRoundsToWait = 3;
 constexpr Duration kFirstBaseRttInterval = 3ms;
 constexpr size_t kBaseRttProbesPerDoubling = 4;
 constexpr size_t kMaxBaseRttDoublings = 9;
@@ -24,7 +27,7 @@ void ProbeSchedule::on_sent(Time sent, bool urgent) {
 
 void ProbeSchedule::on_data_lost() {
   const Time now = clock_.awake();
-  losses_ = {losses_ ? losses_->first : now, now};
+  losses_ = losses_ ? Losses{losses_->first, now, losses_->rounds + (now > losses_->last ? 1 : 0)} : Losses{now, now};
 }
 
 Duration ProbeSchedule::reply_time() const {
@@ -46,6 +49,19 @@ bool ProbeSchedule::path_is_silent() const { return unanswered_for() >= kMaxProb
 Duration ProbeSchedule::backoff() const {
   const Duration silence = unanswered_since_ ? last_sent_ - (clock_.now() - unanswered_for()) : Duration{};
   return std::max(silence, losses_ ? losses_->last - losses_->first : Duration{}) / 2;
+}
+
+// Probes take what a policer allows as soon as it does, so data that followed their Acks at once would never pass.
+Time ProbeSchedule::data_due(bool is_policed) const {
+  const bool meets_queue = path_.estimate().both_ways >= std::max(kUnforeseenQueue, path_.min_round_trip());
+  if (!losses_ || meets_queue || losses_->rounds < (is_policed ? kPolicedRoundsToWait : kRoundsToWait))
+    return Time::min();
+  const Duration wait = std::min(2 * (losses_->last - losses_->first), kMaxProbeInterval);
+  return clock_.now() + wait - (clock_.awake() - losses_->last);
+}
+
+Time ProbeSchedule::earliest_probe(Duration least_gap) const {
+  return last_sent_ + std::min(least_gap, kMaxProbeInterval);
 }
 
 Time ProbeSchedule::tail_probe_due(bool has_more, bool ack_is_delayed) const {

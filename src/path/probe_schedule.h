@@ -32,6 +32,10 @@ class ProbeSchedule {
   /// Whether the silence has outlasted the longest interval between probes.
   bool path_is_silent() const;
 
+  /// Data waits until then, if all of it has lately been lost with no queue.
+  Time data_due(bool is_policed) const;
+  /// No probe of the data or of the queue goes before then. `least_gap` is what a policer's limit asks for.
+  Time earliest_probe(Duration least_gap) const;
   /// When to send a tail loss probe, which reveals the loss of the last packets. It is sooner if there is no more data.
   Time tail_probe_due(bool has_more, bool ack_is_delayed) const;
   /// When a yielding sender should probe the queue's delay. No probe is needed if its next batch is due soon after.
@@ -49,6 +53,7 @@ class ProbeSchedule {
   struct Losses {
     Time first;
     Time last;
+    int rounds = 1;  // Losses that are found together count once.
   };
 
   Duration reply_time_behind(Duration queue) const;

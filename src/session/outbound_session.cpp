@@ -13,6 +13,8 @@ namespace {
 constexpr Bytes kUrgentWindow{36 << 10};
 // A flow with fewer packets than this to send gains nothing from more paths, and opens no sockets for them.
 constexpr int kMinPacketsToProbePaths = 16;
+// Nor does one behind a policer this slow. Dead ports can pass for a faster one, and must still be replaced.
+constexpr Duration kGapThatStopsPathProbes = std::chrono::milliseconds(1);
 constexpr int kPathProbesInSilence = 2;
 // This caps the wait, because one pause of the peer can stretch the expected reply time to many seconds.
 constexpr Duration kMaxWaitBeforePathProbes = std::chrono::milliseconds(200);
@@ -348,7 +350,7 @@ void OutboundSession::reschedule() {
                    .is_grant = window_state_ == WindowState::granted,
                    .packet = rails_.largest_packet(),
                    .reply_time = reply_time()});
-  const Time bulk = control_.next_batch_at();
+  const Time bulk = bulk_due();
   if (const bool urgent = next_sender(true) != nullptr; urgent || bulk <= now) {
     context_.nic.request_send(*this, urgent, rails_.nics());
     timer_.cancel();
@@ -358,14 +360,20 @@ void OutboundSession::reschedule() {
   }
 }
 
+Time OutboundSession::bulk_due() const {
+  return std::max(control_.next_batch_at(), probes_.data_due(control_.is_policed()));
+}
+
 Time OutboundSession::urgent_due() const {
   return recovery_.urgent_in_flight() > Bytes() ? probes_.urgent_resend_due() : kNever;
 }
 
 Time OutboundSession::probe_due() const {
-  if (recovery_.in_flight() > Bytes()) return probes_.tail_probe_due(has_bulk_, control_.ack_is_delayed());
+  const Time earliest = probes_.earliest_probe(control_.least_probe_gap());
+  if (recovery_.in_flight() > Bytes())
+    return std::max(earliest, probes_.tail_probe_due(has_bulk_, control_.ack_is_delayed()));
   return has_bulk_ && window_state_ != WindowState::paused
-             ? probes_.queue_probe_due(control_.probe_interval(), control_.next_batch_at())
+             ? std::max(earliest, probes_.queue_probe_due(control_.probe_interval(), control_.next_batch_at()))
              : kNever;
 }
 
@@ -375,10 +383,11 @@ void OutboundSession::on_can_send() {
     probe_paths_if_due(rails_.control_rail(), false);
     send_batch(rails_.for_control(), *urgent, kUrgentWindow - recovery_.urgent_in_flight());
     probe_paths_if_silent();  // Urgent retransmissions keep postponing the tail probe, which would otherwise do this.
-  } else if (Outbox* bulk = next_sender(false); bulk != nullptr && control_.next_batch_at() <= context_.clock.now()) {
+  } else if (Outbox* bulk = next_sender(false); bulk != nullptr && bulk_due() <= context_.clock.now()) {
     rails_.explore(true);
     const RailIndex rail = rails_.data_rail();
-    probe_paths_if_due(rail, control_.backlog() >= rails_.largest_packet() * kMinPacketsToProbePaths);
+    const bool has_much = control_.backlog() >= rails_.largest_packet() * kMinPacketsToProbePaths;
+    probe_paths_if_due(rail, has_much && control_.least_probe_gap() < kGapThatStopsPathProbes);
     // The rate may have fallen only for a moment.
     const Duration time_left = control_.backlog() / std::max(control_.rate(), context_.bursts.best_rate());
     send_batch({rail, rails_.ports(rail).for_data(time_left)}, *bulk, rails_.batch_on(rail, control_.next_batch()));

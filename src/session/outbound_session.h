@@ -93,6 +93,7 @@ class OutboundSession final : public FlowSession,
   void on_timer();
   Outbox* next_sender(bool urgent);
   Time probe_due() const;
+  Time bulk_due() const;
   Time urgent_due() const;
   void send_batch(PathId path, Outbox& outbox, Bytes budget);
 

@@ -1,5 +1,4 @@
 #include "protocol/two_machines.h"
-#include "support/known_fault.h"
 #include "wire/packet.h"
 
 namespace taketurns {
@@ -121,10 +120,10 @@ TEST_P(LimitOnPackets, IsNotUsedUpByProbes) {
     longest = std::max(longest, pair.bed.run_until([&] { return sink.messages.size() > sent; }));
     pair.bed.run_for(100ms);
   }
-  expect_known_fault(longest >= 3s, std::to_string(others) + " other packets passed beside " + std::to_string(data));
+  EXPECT_LT(longest, 3s) << others << " other packets passed beside " << data;
 }
 
-INSTANTIATE_TEST_SUITE_P(PerSecond, LimitOnPackets, testing::Values(200, 500, 1000));
+INSTANTIATE_TEST_SUITE_P(PerSecond, LimitOnPackets, testing::Values(200, 300, 500, 700, 1000, 3000));
 
 TEST(SlowPolicer, IsNotSuspectedAfterACut) {
   const auto time_to_cross_a_narrow_route = [](Duration cut) {
