@@ -9,6 +9,9 @@ namespace {
 
 // This is more than Params::lead_penalty, since flows on their floors stay within a few percent of each other.
 constexpr double kFloorsLeadPenalty = 25;
+// A lead that grows to this, although the floor is down to that part, is over a flow that this one does not hold up.
+constexpr double kUnrelatedLead = 0.1;
+constexpr double kLeastPartOfFloor = 0.2;
 // Bursts that only open together lose less.
 constexpr double kLossOfFullBuffer = 0.003;
 
@@ -52,7 +55,10 @@ void Bid::follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit
   floor_ = burst_weight_.floor(std::max(0.0, position.age - due * excused_ / size), own, patience);
   // A crowd's floors can fill a short buffer, and leave its weights no room to set an order. A flow that is ahead of
   // its job then gives way, which costs the job nothing.
-  floor_ *= std::exp(-kFloorsLeadPenalty * position.lead * std::min(1.0, loss / kLossOfFullBuffer));
+  if (position.lead < kUnrelatedLead) {
+    const double penalty = kFloorsLeadPenalty * position.lead * std::min(1.0, loss / kLossOfFullBuffer);
+    floor_ *= std::max(std::exp(-penalty), kLeastPartOfFloor);
+  }
   excused_ += gauge.elapsed() * std::max(0.0, 1 - params_.crowd_weight * burst_weight_.path() * (unit / due));
 
   if (const std::optional<BurstProgress> opening = opening_.follow(burst, flow.backlog)) {

@@ -255,6 +255,19 @@ TEST(Law, TakesTheFloorFromAFlowThatLeadsItsJobWhileTheBufferOverflows) {
   EXPECT_LT(flow.law.weight(), 0.3 * floor);
 }
 
+// Its receiver may report an upload of its own, which hardly moves.
+TEST(Law, LeavesTheFloorToAFlowThatIsFarAheadOfAnUnrelatedBurst) {
+  BurstProgress ahead = overdue(0.2);
+  ahead.slowest = 0;
+  Flow flow(Policy::taketurns, ahead, 100us);
+  const double floor = flow.law.weight();
+  for (int trip = 1; trip <= 300; ++trip) {
+    flow.meet(100us);
+    if (trip % 10 == 0) flow.law.on_lost(flow.sample.packet, flow.sample.path.sent, flow.sample.now);
+  }
+  EXPECT_GT(flow.law.weight(), 0.7 * floor);
+}
+
 TEST(Law, KeepsTheFloorOfAnOverdueFlowThroughLightLossBehindAQueue) {
   Flow flow(Policy::taketurns, overdue(0.1), 100us);
   const double floor = flow.law.weight();
