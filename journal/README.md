@@ -44,6 +44,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [switch-class](switch-class.md) | Mark the data, and run no guard where the operator gives it a class. | Stands |
 | [real-machines](real-machines.md) | Ask four machines whether jobs take turns and collectives beat TCP. | Mostly they do not |
 | [late-bursts](late-bursts.md) | Let every estimate recover, and tell a cable's loss and a crowd's queue by evidence. It ends with the next steps. | Stands |
+| [false-claims](false-claims.md) | Discount signs of TCP during a flood and on a long path. No fallback to an equal share. | Stands |
 | [searching-the-law](searching-the-law.md) | Screen many changes of the law at once, and keep only those that cost nothing beside TCP. | Stands |
 
 ## The protocol

@@ -19,6 +19,7 @@ The other entries:
 | `prefetch_in_steps.cpp` | 8e6626e | A benchmark | [The cost of a byte](../cost-of-a-byte.md) |
 | `half_and_timer.py` | None | A model | [Two traffic classes](../two-classes.md) |
 | `hard_families.py` | Any | A generator of scenarios | [Late bursts](../late-bursts.md) |
+| `law-switches.patch` | 5be65df1 | Trial switches of the law, and scripts that screen them | [A second search](../false-claims.md) |
 | `send_paths.cpp` | d84d6aa | A benchmark | [Sending in place](../sending-in-place.md) |
 | `shared_memory_copies.cpp` | 8f1b45a | A benchmark | [Shared memory](../shared-memory.md) |
 | `planted_faults.py` | 9c0d8e2 | A script that edits the core | [The fault search](../fault-search.md) |

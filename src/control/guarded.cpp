@@ -67,6 +67,7 @@ GuardSample Guarded::sample_of(const FlowSample& flow) {
           .slack = std::max<Seconds>(path.least_rest() - flow.path.min_round_trip, {}),
           .solo_time = flow.burst ? Seconds(std::max(flow.burst->size, flow.packet) / own_rate_) : kReferenceBurst,
           .measured = path.peak().best() / own_rate_,
+          .loss = loss_.part(),
           .is_fast = path.is_fast()};
 }
 
@@ -82,10 +83,12 @@ void Guarded::overrule() {
 
 void Guarded::on_received(Bytes size, Time sent, Time now) {
   received_ += size;
+  loss_.on_received(size / std::max(gauge().packet(), Bytes(1)));
   inner().on_received(size, sent, now);
 }
 
 void Guarded::on_lost(Bytes size, Time sent, Time now) {
+  loss_.on_lost();
   if (gauge().met_queue(sent)) guard_.on_lost(size / own_rate_, now);
   inner().on_lost(size, sent, now);
 }

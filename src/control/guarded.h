@@ -2,6 +2,7 @@
 
 #include "control/guard.h"
 #include "control/law_wrapper.h"
+#include "control/packet_loss.h"
 
 namespace taketurns {
 
@@ -29,6 +30,7 @@ class Guarded final : public LawWrapper {
   const Params& params_;
   const bool knows_rate_;
   Guard guard_;
+  PacketLoss loss_;
   Rate own_rate_;  // The rate that the flow would have alone, as far as it knows.
   double bid_part_ = 1;
   double drain_part_ = 1;  // The flow's share when the latest drain began, over the law's rate.

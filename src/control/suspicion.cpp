@@ -28,11 +28,11 @@ void Suspicion::on_emptied(bool is_shared) {
   if (is_shared) crowding_ += kCrowdingGain * (1 - crowding_);
 }
 
-void Suspicion::on_overflow(double levels) {
+void Suspicion::on_overflow(double levels, double weight) {
   if (is_strong()) return;
   const double times = drains_ < kDrainsOfStart ? 1 : std::max(1.0, levels / params_.crowd_queue);
   const double evidence = params_.overflow_evidence * times;
-  evidence_ += std::min(evidence, params_.held_evidence) / (1 + params_.overflow_trust * crowding_);
+  evidence_ += weight * std::min(evidence, params_.held_evidence) / (1 + params_.overflow_trust * crowding_);
 }
 
 void Suspicion::on_short_queue(double periods) {

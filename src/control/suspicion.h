@@ -33,7 +33,7 @@ class Suspicion {
   void on_emptied_after_claim() { evidence_ *= params_.kept_after_claim; }
   /// The buffer has overflowed though the flow made no claim. Taketurns flows seldom fill it, and least of all if its
   /// queue is many `levels` long, unless they have only just started.
-  void on_overflow(double levels);
+  void on_overflow(double levels, double weight);
   /// The queue has been too short to hold the flow back, for this many periods between drains.
   void on_short_queue(double periods);
   /// The claims have turned out to be against other Taketurns flows.

@@ -43,11 +43,12 @@ class Guarded : public testing::Test {
                                                        .elapsed = kStep,
                                                        .served = share * kStep,
                                                        .queue = seen,
-                                                       .rest = kStep,
+                                                       .rest = rest_,
                                                        .level = kLevel,
                                                        .slack = slack_,
                                                        .solo_time = kSoloTime,
-                                                       .measured = measured_});
+                                                       .measured = measured_,
+                                                       .loss = loss_});
       has_new_route_ = finding == Guard::Finding::longer_route;
       all_clears_ += finding == Guard::Finding::only_taketurns_flows ? 1 : 0;
       if (guard_.state() == before) continue;
@@ -75,6 +76,8 @@ class Guarded : public testing::Test {
   Guard guard_{{.params = params_, .nic_rate_is_stated = true, .queue_budget = to_duration(kBuffer)}};
   Time now_;
   double measured_ = 1;
+  double loss_ = 0;
+  Seconds rest_ = kStep;
   Seconds slack_{};
   int all_clears_ = 0;     // The findings that only Taketurns flows share the link.
   Duration first_step_{};  // Into the latest burst, when the guard first left a state.
@@ -110,6 +113,25 @@ TEST_F(Guarded, DoesNotTakeTheOverflowsOfACrowdsStartForOtherTraffic) {
   };
   EXPECT_THAT(play(20ms, full_buffer), ElementsAre());
   EXPECT_THAT(play(50ms, full_buffer), Contains(competing));
+}
+
+TEST_F(Guarded, GivesACrowdThatFloodsItsBufferLongerToFallInStep) {
+  play(100ms, [](Seconds) { return Seconds{}; });
+  loss_ = 0.3;
+  EXPECT_THAT(play(60ms, fixed_window), testing::Not(Contains(competing)));
+  EXPECT_THAT(play(200ms, fixed_window), Contains(competing));
+}
+
+TEST_F(Guarded, DoesNotTakeAFewOverflowsOnALongPathForOtherTraffic) {
+  rest_ = 6ms;
+  play(400ms, crowd(4ms));
+  // Each burst ends before a drain is due, so only its overflow counts.
+  for (int burst = 0; burst < 12; ++burst) {
+    now_ += 100ms;
+    play(10ms, [](Seconds) { return Seconds(4ms); });
+    guard_.on_lost(kStep, now_);
+  }
+  EXPECT_FALSE(guard_.suspicion().is_strong());
 }
 
 TEST_F(Guarded, LetsAFlowWaitInACrowdWhoseDrainsLeaveItsSlackInAFullBuffer) {
