@@ -9,5 +9,5 @@ job = net.job("b", "b2", burst=4 * MB, compute=200, nic=400, stop=12)
 while job.sender.poll() is None:
     freeze(job.receivers[0], 6)
     time.sleep(0.004)
-judge("the job with the busy receiver", job.bursts(3), share_time(4 * MB, 400, 2) + 6, allowed=0.2)
+judge("the job with the busy receiver", job.bursts(3), share_time(4 * MB, 400, 2) + 6)
 PY

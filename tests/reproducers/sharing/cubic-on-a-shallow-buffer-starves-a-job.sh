@@ -10,5 +10,5 @@ if CONTROL:
 else:
     net.tcp("a", "a2", 0, 14)
 job = net.job("b", "b2", burst=MB, compute=200, nic=200, budget=1, stop=12)
-judge("the job", job.bursts(2), share_time(MB, 200, 2), buffer=1, allowed=0.2)
+judge("the job", job.bursts(2), share_time(MB, 200, 2), buffer=1)
 PY

@@ -8,6 +8,6 @@ for rounds_left in range(2, -1, -1):
     net.job("a", "a2", burst=1000 * MB, declare=0, start=1, stop=2)
     if not CONTROL:
         net.tcp("t", "t2", 2, 4)
-    judge("from 2 s after TCP has gone", job.bursts(6), share_time(MB, 100, 2), 40, allowed=0.2, is_last=not rounds_left)
+    judge("from 2 s after TCP has gone", job.bursts(6), share_time(MB, 100, 2), 40, is_last=not rounds_left)
     net.close()
 PY

@@ -6,5 +6,5 @@ net = dumbbell("a", 200, nic=200, delay=5).build()
 loss = 5 if CONTROL else 25
 net.lose("right", "a2", loss)
 job = net.job("a", "a2", burst=8 * MB, compute=100, nic=200, stop=10)
-judge("the lone job", job.bursts(), share_time(8 * MB, 200 * (1 - loss / 100)) + 100, allowed=0.2)
+judge("the lone job", job.bursts(), share_time(8 * MB, 200 * (1 - loss / 100)) + 100)
 PY

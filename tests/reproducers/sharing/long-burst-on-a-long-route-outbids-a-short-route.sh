@@ -1,9 +1,9 @@
 #!/bin/bash
 # B3. Two jobs share one link, with default settings. The bursts of one take 1.6 s alone, and reach that link over three
-# more trunks, which are empty. The other's take 80 ms, and must end within 1.5 times their equal-share time. On a second
-# link both jobs have the short route, and there is no verdict if bursts are late there. The control has two such links.
+# more trunks, which are empty. The other's take 80 ms, and must end within 1.5 times their equal-share time. In the
+# control, both jobs have the short route.
 exec "$(dirname "$0")/../lib/bench" <<'PY'
-RATE, BUFFER, USUAL, LONG, ALLOWED = 30, 20, 300_000, setting("LONG", 6_000_000), 0.04
+RATE, BUFFER, USUAL, LONG = 30, 20, 300_000, setting("LONG", 6_000_000)
 
 
 def start(router):
@@ -13,12 +13,6 @@ def start(router):
     return net.job("b", "b2", burst=USUAL, compute=30, open=0.5, start=2.75, stop=30)
 
 
-links = [start(router) for router in ("left", "left" if CONTROL else setting("ROUTER", "r3"))]
-alike, unlike = (job.bursts(5) for job in links)
-share = share_time(USUAL, RATE, 2)
-late = sum(took > 1.5 * share + BUFFER for took in alike)
-print(f"on like routes, {late} of {len(alike)} bursts were late", flush=True)
-if late > ALLOWED / 2 * len(alike):
-    os._exit(3)
-judge("the job on the short route", unlike, share, BUFFER, ALLOWED)
+job = start("left" if CONTROL else setting("ROUTER", "r3"))
+judge("the job on the short route", job.bursts(5), share_time(USUAL, RATE, 2), BUFFER)
 PY

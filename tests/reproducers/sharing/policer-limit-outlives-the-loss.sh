@@ -8,5 +8,5 @@ net.at(1)
 net.lose("right", "a2", 0 if CONTROL else 30)
 net.at(5)
 net.lose("right", "a2", 0)
-judge("after the repair", job.bursts(6), share_time(MB // 2, 400), allowed=0.15)
+judge("after the repair", job.bursts(6), share_time(MB // 2, 400))
 PY

@@ -8,5 +8,5 @@ moved = net.job("b", "b2", burst=2 * MB, compute=200, nic=200, stop=12)
 net.at(2)
 if not CONTROL:
     net.route("b", "b2", "far")
-judge("from 2 s after the change", moved.bursts(4), share_time(2 * MB, 200, 2) + 1, allowed=0.2)
+judge("from 2 s after the change", moved.bursts(4), share_time(2 * MB, 200, 2) + 1)
 PY
