@@ -5,7 +5,6 @@
 #include "promises/judged_run.h"
 #include "promises/miss_count.h"
 #include "promises/seeds.h"
-#include "support/known_fault.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -60,14 +59,10 @@ INSTANTIATE_TEST_SUITE_P(, NeighbourOnBuffer,
                          testing::PrintToStringParamName());
 
 TEST(Neighbour, AnOverloadOfTaketurnsFlowsIsNotMistakenForOne) {
-  int floods = 0;
   for (const uint64_t seed : seeds(30)) {
     const sim::Playback playback = sim::play(crowd(8, "10ms", seed));
-    EXPECT_LT(playback.ports[0].overflowed, playback.ports[0].packets / 10) << "seed " << seed;
-    floods += playback.ports[0].overflowed < playback.ports[0].packets / 50 ? 0 : 1;
+    EXPECT_LT(playback.ports[0].overflowed, playback.ports[0].packets / 50) << "seed " << seed;
   }
-  EXPECT_LE(floods, 1);
-  expect_known_fault(floods > 0, "one of 30 runs lost 2% of its packets or more", Shows::by_chance);
 }
 
 }  // namespace

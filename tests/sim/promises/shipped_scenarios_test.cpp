@@ -3,7 +3,6 @@
 
 #include "judged_run.h"
 #include "seeds.h"
-#include "support/known_fault.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -60,8 +59,7 @@ TEST(Overload, LateStartersWaitTheirTurn) {
     late += played.figures.bounds.over_replay_bound;
   }
   EXPECT_LE(worst, 1.99);
-  EXPECT_LE(late, 12U);
-  expect_known_fault(late > 0, fmt::format("{} bursts are late by the replay", late), Shows::by_chance);
+  EXPECT_EQ(late, 0U);
 }
 
 TEST(LongPath, AJobOnThreeBusyLinksFallsInFromAnyStartWithinTheBound) {
