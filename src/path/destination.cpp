@@ -65,7 +65,10 @@ void Destination::on_answered(const Address& address) {
   silent_since_.reset();
   if (std::exchange(answered_, address) != address) tries_others_until_ = Time::min();
   if (is_touring() && address == tour_.home && tour_.unvisited.empty()) tour_ = {};
-  if (is_touring()) search_.set_now();
+  if (is_touring()) {
+    next_move_ = clock_.now() + kVisitTime;  // What the search has tried during a silence was no visit.
+    search_.set_now();
+  }
   if (!is_searching() && std::exchange(address_, address) != address) on_moved_();
 }
 

@@ -374,6 +374,33 @@ TEST_F(PeerIdentity, InquiriesRestartAnAbandonedReceiversTimeoutOnlyOnce) {
   EXPECT_LT(bed.run_until([&] { return failure_of(receiver) == ErrorCode::peer_silent; }), 6500ms);
 }
 
+// The successor's host is slow, so it answers only 0.3 s after the old receiver, wherever the search then stands.
+TEST(Tour, GivesEachAddressItsWholeTimeAfterASilence) {
+  for (Duration cut = 1200ms; cut < 2500ms; cut += 50ms) {
+    struct History : NamedPeer {
+      explicit History(Duration cut) {
+        const Sink& sink = b.open_sink(kDurable);
+        SendStream& sender = open_by_name(kDurable);
+        bed.run_for(110ms);
+        addresses_.push_back(c_.host.address());
+        a.host.pause();
+        const Sink& standby = c_.open_sink(kDurable);
+        EXPECT_NE(time_to_deliver(open_successor(), standby), kForever);
+        bed.run_for(4s);
+        c_.host.pause();
+        a.host.resume();
+        bed.run_for(20ms);
+        b.host.pause();
+        bed.run_for(cut);
+        b.host.resume();
+        bed.run_for(300ms);
+        c_.host.resume();
+        EXPECT_EQ(time_to_deliver(sender, sink), kForever) << to_string(cut);
+      }
+    } history(cut);
+  }
+}
+
 TEST_F(PeerIdentity, ATourThatAFailoverBrokeOffDoesNotComeBack) {
   SendStream& sender = attach();
   bed.run_for(100ms);
