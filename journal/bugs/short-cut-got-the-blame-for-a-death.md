@@ -14,8 +14,13 @@ The rank that had been cut off had heard nothing for long enough, so it was the 
 
 ## Fix
 
-A report is believed if there is news of the accused's end, or if the accused is silent here too. The new test also showed a rank that blamed itself, since its own short cut
+A report is believed if there is news of the accused's end, or if the accused has been silent here too, for half of `silence`. The new test also showed a rank that blamed itself, since its own short cut
 fell on the moment at which a frozen rank's silence ran out. It now does so only if the others have been silent for half as long.
+
+## Tried and failed
+
+Any silence of the accused was enough at first. A deaf host was then believed about a rank that was paused for 2 s, as the tester of the changes to groups found
+(`membership/deaf-host-is-believed-about-a-paused-rank`, `Shrink.NobodyBelievesADeafRankAbout*`).
 
 ## Test
 

@@ -118,7 +118,9 @@ void Subscription::mourn(int member) {
 bool Subscription::seems_gone(int member) const {
   const auto entry = monitor_.peers_.find(cards_[member].id);
   if (entry == monitor_.peers_.end()) return false;
-  return state(member) != PeerState::alive || entry->second.news.kind >= PeerNews::Kind::ended;
+  const PeerMonitor::Peer& peer = entry->second;
+  if (peer.news.kind >= PeerNews::Kind::ended) return true;
+  return state(member) != PeerState::alive && monitor_.silent_since(peer) <= monitor_.core_.awake() - silence_ / 2;
 }
 
 PeerState Subscription::state(int member) const {

@@ -87,7 +87,7 @@ class Subscription {
   void mourn(int member);
 
   PeerState state(int member) const;
-  /// Whether it is silent or worse here, or there is news of its end that has yet to be reported.
+  /// Whether it has been silent here for half of the silence, or there is news of its end, reported yet or not.
   bool seems_gone(int member) const;
   /// The first process of the whole job that has been lost since this subscription began.
   const std::optional<PeerLoss>& first_loss() const { return first_loss_; }

@@ -248,6 +248,22 @@ TEST(Shrink, BlamesASilenceOnTheFrozenThoughAnotherWasBrieflyCutOff) {
   }
 }
 
+TEST(Shrink, NobodyBelievesADeafRankAboutOneThatIsBrieflyPaused) {
+  for (int step = 0; step < 30; ++step) {
+    SCOPED_TRACE(step);
+    ElasticJob job(4, 1 + step, 10s, step % 2 == 0);
+    job.pass(1s);
+    job.is_cut = [](int, int to) { return to == 3; };
+    job.pass(8500ms + 20ms * step);
+    job.hosts[step % 3].pause();
+    job.pass(2s);
+    job.hosts[step % 3].resume();
+    job.pass(8s);
+    expect_one_group(job, {0, 1, 2});
+    expect_blame(job, 3);
+  }
+}
+
 TEST(Cuts, CostAHostThatFailsWithSeveralOthersHoweverManyRanksItHas) {
   for (const uint32_t large : {3, 6}) {
     Standing standing;
