@@ -126,6 +126,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Its keys are replaced by users-key, and its staging by nccl-speed |
 | [nccl-speed](nccl-speed.md) | Receive in place, serve between NCCL's steps, and give each direction a shard. | Stands |
 | [two-classes](two-classes.md) | Take turns over RDMA by sending a burst's first 24th in a low class, which is announced in band. | Stands |
+| [limits-of-groups-that-stay](limits-of-groups-that-stay.md) | Count a one-way NIC as failed, and keep the waits whose healthy twins look the same. | Stands |
 | [nccl-source-checks](nccl-source-checks.md) | Keep receiving in place, and confirming heads, which NCCL's source shows to be safe. | Stands |
 | [users-key](users-key.md) | Derive every job's key from a file that is made at first use, and keep NCCL's forward secrecy. | Stands |
 | [doctor](doctor.md) | Measure a fabric with the doctor's own probes, apart from the transport. | Stands |
