@@ -18,7 +18,8 @@ Before a handler runs, each posted receive that has matched no message gets othe
 After the handler, each gets its tensor back, or its message is copied there. A wait for it, or a call on the same memory, does that sooner, in the order of the calls.
 So no copy outlives a handler, and a program that gets no signal runs as before.
 
-Two cases are **still open**. A receive's future must complete although a handler runs, since the handler may wait for its callback.
+Some cases are **still open**. A receive that was dropped, or whose tensor is not contiguous, can be written back during the handler (`torch/irecv-still-changes-during-a-handler`).
+A receive's future must complete although a handler runs, since the handler may wait for its callback.
 And a collective that has stalled for 5 s must go on, since the handler may wait for the late rank. Its partial sums are in the tensor by then, so a detour has no right value to show.
 Only a copy that is made before every asynchronous call would have one, and [that was built and dropped](handler-sees-half-a-sum.md#tried-and-failed).
 

@@ -21,7 +21,7 @@ _exit = SimpleNamespace(code=None)  # As SystemExit's.
 
 def leave_at_exit(native: ModuleType) -> None:
     _watch_for_system_exit(native)
-    atexit.register(lambda _: None, _AfterExitHandlers(native))
+    atexit.register(native.CallWhenFreed(functools.partial(_after_exit_handlers, native)))
 
 
 def leave_with_this_worker(native: ModuleType) -> None:
@@ -69,18 +69,13 @@ def _frames_from(frame: FrameType | None) -> Iterator[FrameType]:
         frame = frame.f_back
 
 
-class _AfterExitHandlers:
-    """Any exit handler may need the groups. atexit lets go of its handlers' arguments once all of them have run."""
-
-    def __init__(self, native: ModuleType) -> None:
-        self._native = native
-
-    def __del__(self) -> None:
-        if _ends_a_worker(caller := sys._getframe().f_back):
-            return  # It has left its groups already. A new worker also drops its parent's handlers from there.
-        # Python keeps any other exception that ends it in sys.last_value.
-        has_failed = _exit.code not in (None, 0) or hasattr(sys, "last_value")
-        _leave(self._native, has_failed=has_failed, will_finalize=caller is None)
+def _after_exit_handlers(native: ModuleType) -> None:
+    """Any exit handler may need the groups. atexit lets go of its handlers once all of them have run."""
+    if _ends_a_worker(caller := sys._getframe().f_back):
+        return  # It has left its groups already. A new worker also drops its parent's handlers from there.
+    # Python keeps any other exception that ends it in sys.last_value.
+    has_failed = _exit.code not in (None, 0) or hasattr(sys, "last_value")
+    _leave(native, has_failed=has_failed, will_finalize=caller is None)
 
 
 def _watch_for_system_exit(native: ModuleType) -> None:

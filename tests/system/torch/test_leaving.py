@@ -3,6 +3,7 @@
 import atexit
 import contextlib
 import functools
+import gc
 import multiprocessing
 import os
 import subprocess
@@ -116,6 +117,15 @@ def be_elsewhere_at_exit(place):
 )
 def test_a_daemon_thread_may_be_anywhere_as_python_ends(place):
     ranks.run(be_elsewhere_at_exit, 1, place)
+
+
+def keep_a_list_of_all_objects():
+    exit_during_a_callback()
+    sys.modules["__main__"].objects = gc.get_objects()
+
+
+def test_a_list_of_all_objects_does_not_put_the_exit_off():
+    assert "saved" in ranks.run(keep_a_list_of_all_objects, 2)[0]
 
 
 def exit_while_gloo_frees_a_tensor():

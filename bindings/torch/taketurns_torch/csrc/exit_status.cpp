@@ -61,9 +61,27 @@ void record_exit_without_a_monitor(py::object exit) {
   PyType_Modified(type);
 }
 
+/// Calls a function when it is freed. The collector does not list it, so no list of all objects can keep it alive.
+class CallWhenFreed {
+ public:
+  explicit CallWhenFreed(py::object function) : function_(std::move(function)) {}
+  CallWhenFreed(const CallWhenFreed&) = delete;
+  CallWhenFreed& operator=(const CallWhenFreed&) = delete;
+  ~CallWhenFreed() {
+    if (!py::reinterpret_steal<py::object>(PyObject_CallNoArgs(function_.ptr())))
+      PyErr_WriteUnraisable(function_.ptr());
+  }
+
+ private:
+  py::object function_;
+};
+
 }  // namespace
 
 void bind_exit_status(py::module_& module) {
+  py::class_<CallWhenFreed>(module, "CallWhenFreed", py::module_local())
+      .def(py::init<py::object>())
+      .def("__call__", [](const CallWhenFreed&) {});
   module.def("exit_recorder", exit_recorder);
   module.def("record_exit_without_a_monitor", record_exit_without_a_monitor);
 }
