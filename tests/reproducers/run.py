@@ -20,7 +20,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 LIMIT_SECONDS = 240
-OUTCOMES = {0: "passes", 1: "FAILS", 2: "NOT SET UP", 3: "NO VERDICT", None: "TIMED OUT"}
+OUTCOMES = {0: "passes", 1: "FAILS", 2: "NOT SET UP", 3: "NO VERDICT", 4: "WORSE THAN KNOWN", None: "TIMED OUT"}
 MARKS = {
     "steady": "steady.txt lists it, so CI runs it",
     "open": "open.toml lists it, so it is expected to fail",

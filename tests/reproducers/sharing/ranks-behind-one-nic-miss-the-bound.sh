@@ -7,7 +7,8 @@ for rounds_left in range(5, -1, -1):
     options = dict(period=300, declare=0, nic=400 if CONTROL else 0, stop=6)
     ways = [("one", "two"), ("two", "one")]
     jobs = [[net.job(*way, burst=200_000 * size, **options) for way in ways] for size in range(1, 9)]
-    bursts = [took for job in jobs[0] for took in job.bursts()]
-    judge("the smallest worker", bursts, share_time(200_000, 400, 8), is_last=not rounds_left)
+    for job in jobs[0]:
+        is_last = not rounds_left and job is jobs[0][-1]
+        judge("the smallest worker", job.bursts(), share_time(200_000, 400, 8), is_last=is_last, known=0.6)
     net.close()
 PY

@@ -11,6 +11,6 @@ for rounds_left in range(2, -1, -1):
         jobs[net.job(name, name + "2", burst=size * MB, compute=compute, jitter=2, stop=16, **tuned)] = size * MB
     net.at(2)
     net.shape("left", "right", rate, buffer=4)
-    judge_each(jobs, rate, buffer=4, after=4, is_last=not rounds_left)
+    judge_each(jobs, rate, buffer=4, after=4, is_last=not rounds_left, known=0.2)
     net.close()
 PY

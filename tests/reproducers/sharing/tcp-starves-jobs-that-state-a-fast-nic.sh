@@ -7,5 +7,5 @@ if not CONTROL:
     net.tcp("t", "t2", 0, 13)
 jobs = [net.job(name, name + "2", burst=3 * MB, compute=100, jitter=1, nic=3000, stop=12) for name in "ab"]
 bursts = [took for job in jobs for took in job.bursts(2.5)]
-judge("the two jobs", bursts, share_time(3 * MB, 300, 3) + 3)
+judge("the two jobs", bursts, share_time(3 * MB, 300, 3) + 3, known=0.2)
 PY

@@ -11,5 +11,5 @@ net.worker("store", port=7100, sources="b2")
 upload = {} if CONTROL else dict(name="b2", peers=net.address("store") + ":7100", burst=200 * MB, stop=1)
 net.job("a", "a2", burst=MB, compute=0, stop=18)
 job = net.job("b", "b2", burst=MB, compute=200, stop=15, receiver=upload)
-judge("the job whose receiver uploads", job.bursts(1), share_time(MB, 100, 2), BUFFER)
+judge("the job whose receiver uploads", job.bursts(1), share_time(MB, 100, 2), BUFFER, known=0.3)
 PY

@@ -50,4 +50,4 @@ def test_every_listed_reproducer_exists() -> None:
 
 @pytest.mark.parametrize(("marks", "accepted"), [([], [0]), (["open"], [1]), (["open", "chance"], [0, 1, 3])])
 def test_the_runner_accepts_only_the_expected_exits(marks, accepted) -> None:
-    assert [code for code in (0, 1, 2, 3, -9, None) if not RUNNER["outcome_of"](code, marks).isupper()] == accepted
+    assert [code for code in (0, 1, 2, 3, 4, -9, None) if not RUNNER["outcome_of"](code, marks).isupper()] == accepted
