@@ -50,3 +50,11 @@ The fixes to NICs and to NCCL's classes touch the send path. Commits 9a5212b5 an
 | One lane | 17.9 to 21.8 Gbit/s | 16.4 to 21.0 Gbit/s |
 | Three lanes | 34.5 to 45.2 Gbit/s | 38.8 to 47.6 Gbit/s |
 | Three lanes, durable | 28.0 to 35.6 Gbit/s | 35.0 to 39.8 Gbit/s |
+
+After the later fixes to the law and to the calls' signatures, commits 9a5212b5 and 160b5b6d ran by turns, three times each. The barrier and PyTorch's small messages were not timed again.
+
+| Four rings at 10 Gbit/s | 0.4 | With the fixes |
+| --- | --- | --- |
+| Steady slowdown | 1.019 to 1.022 | 1.019 to 1.024 |
+| Bursts over the bound | 0 of 249 | 1 of 258 |
+| Packets dropped | 3,329 to 5,976 | 2,420 to 2,562 |

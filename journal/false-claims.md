@@ -40,6 +40,8 @@ All of this search's changes together gave these figures, on fresh seeds from 40
 | `overloaded` | 2, 0.7% | 11, 0.6% |
 | `policer` | 0.4%, 10.7% | 0.6%, 11.4% |
 
+The rise in `overloaded` did not repeat clearly. On two further sets of 128 seeds, from 9400 and 9600, 0.13% and 0.16% of the bursts were late before, and 0.12% and 0.21% after.
+
 The whole cluster (`bench/scale mission --duration 7s`) then ran at 1.129 against 1.660 under `fair`, and at 1.10 against 1.65 from the 12th iteration. No burst was late.
 Each run took 6 to 8 core-hours. Only the rule on probing ports behind a policer changed after these runs.
 
