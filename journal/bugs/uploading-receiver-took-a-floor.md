@@ -16,11 +16,11 @@ On a buffer of 0.5 ms, a job whose receiver also uploads took 4 to 8 times its s
 
 ## Fix
 
-The floor falls to a fifth at most, and is whole again once the lead has reached a tenth all the same. On real sockets the median is then 1.2, and 2 to 4 of 35 bursts are late.
+The floor falls to a fifth at most, and is whole again once the lead has reached a tenth while the laggard has kept under a quarter of the pace. On real sockets the median is then 1.2, and 2 to 4 of 35 bursts are late.
 
 ## Cost
 
-Wide rings on a short buffer run at 1.22 for 1.16, on ten simulated seeds. With no cut of the floor they run at 1.51.
+Wide rings on a short buffer ran at 1.22 for 1.16, on ten simulated seeds and before the laggard's pace counted. With no cut of the floor they run at 1.51.
 
 ## Test
 
@@ -29,3 +29,7 @@ Wide rings on a short buffer run at 1.22 for 1.16, on ten simulated seeds. With 
 ## Tried and failed
 
 A floor that never falls below 0.9 left the rings at 1.32. One that keeps 0.4 of itself, up to a lead of 0.08, left them at 1.41.
+
+The first fix went by the lead alone, and so also gave the floor back to a flow whose own burst lagged. `SumsInTurn.TheSmallOne*` then had one burst at 1.004 times the bound.
+That test's margin is thin in any case: on four further sets of 20 seeds, the law before this fix missed the bound by as little in two, and the first fix in none.
+Without any return of the floor, 25 of the uploading job's 27 bursts were late on real sockets.

@@ -12,6 +12,8 @@ constexpr double kFloorsLeadPenalty = 25;
 // A lead that grows to this, although the floor is down to that part, is over a flow that this one does not hold up.
 constexpr double kUnrelatedLead = 0.1;
 constexpr double kLeastPartOfFloor = 0.2;
+// A flow of the same burst gains from the room that is made for it, so it keeps at least this part of the pace.
+constexpr double kUnrelatedPace = 0.25;
 // Bursts that only open together lose less.
 constexpr double kLossOfFullBuffer = 0.003;
 
@@ -55,7 +57,9 @@ void Bid::follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit
   floor_ = burst_weight_.floor(std::max(0.0, position.age - due * excused_ / size), own, patience);
   // A crowd's floors can fill a short buffer, and leave its weights no room to set an order. A flow that is ahead of
   // its job then gives way, which costs the job nothing.
-  if (position.lead < kUnrelatedLead) {
+  last_even_ = own <= burst.slowest ? own : std::min(last_even_, done);
+  const bool laggard_stands = done - last_even_ < kUnrelatedPace * (own - last_even_);
+  if (position.lead < kUnrelatedLead || !laggard_stands) {
     const double penalty = kFloorsLeadPenalty * position.lead * std::min(1.0, loss / kLossOfFullBuffer);
     floor_ *= std::max(std::exp(-penalty), kLeastPartOfFloor);
   }

@@ -32,7 +32,8 @@ class Bid {
   const bool is_flat_;
   BurstWeight burst_weight_;
   Opening opening_;
-  Seconds excused_{};  // The part of the burst's age that does not raise its floor.
+  Seconds excused_{};     // The part of the burst's age that does not raise its floor.
+  double last_even_ = 0;  // The part of its burst that it had done when it last had no lead.
   double weight_ = 1;
   double floor_ = 0;
 };

@@ -15,8 +15,8 @@ def taketurns(*arguments):
     return subprocess.run([os.environ["TAKETURNS_PROGRAM"], *arguments], capture_output=True, text=True, check=False)
 
 
-def simulate(folder, *options):
-    assert taketurns("sim", SCENARIO, "--out", folder, *options).returncode == 0
+def simulate(folder, *options, scenario=SCENARIO):
+    assert taketurns("sim", scenario, "--out", folder, *options).returncode == 0
     return folder
 
 
@@ -30,10 +30,22 @@ def ours(played, tmp_path):
     return shutil.copytree(played, tmp_path / "ours")
 
 
-def test_a_sound_run_keeps_all_four_promises(ours, tmp_path):
-    result = taketurns("audit", ours, "--against", simulate(tmp_path / "fair", "--policy", "fair"))
+def test_a_sound_run_keeps_all_four_promises(tmp_path):
+    scenario = tmp_path / "cut.toml"
+    cut = '[[event]]\nat = "1s"\ndo = "cut"\nlink = ["left", "right"]\nfor = "2s"\n'
+    scenario.write_text(SCENARIO.read_text() + cut)
+    fair = simulate(tmp_path / "fair", "--policy", "fair", scenario=scenario)
+    result = taketurns("audit", simulate(tmp_path / "cut", scenario=scenario), "--against", fair)
     assert result.returncode == 0
     assert result.stdout.count(" kept ") == 4
+    assert "(0 late)" in result.stdout
+
+
+def test_a_run_without_an_outage_keeps_three_promises_and_leaves_the_second_untested(ours, tmp_path):
+    result = taketurns("audit", ours, "--against", simulate(tmp_path / "fair", "--policy", "fair"))
+    assert result.returncode == 0
+    assert result.stdout.count(" kept ") == 3
+    assert re.search(r"Failures show +untested", result.stdout)
     assert "(0 late)" in result.stdout
 
 

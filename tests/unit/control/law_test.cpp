@@ -255,6 +255,18 @@ TEST(Law, TakesTheFloorFromAFlowThatLeadsItsJobWhileTheBufferOverflows) {
   EXPECT_LT(flow.law.weight(), 0.3 * floor);
 }
 
+TEST(Law, TakesTheFloorFromAFlowThatIsFarAheadOfALaggardThatMoves) {
+  BurstProgress ahead = overdue(0.3);
+  ahead.slowest = 0.1;
+  Flow flow(Policy::taketurns, ahead, 100us);
+  const double floor = flow.law.weight();
+  for (int trip = 1; trip <= 300; ++trip) {
+    flow.meet(100us);
+    if (trip % 10 == 0) flow.law.on_lost(flow.sample.packet, flow.sample.path.sent, flow.sample.now);
+  }
+  EXPECT_LT(flow.law.weight(), 0.3 * floor);
+}
+
 // Its receiver may report an upload of its own, which hardly moves.
 TEST(Law, LeavesTheFloorToAFlowThatIsFarAheadOfAnUnrelatedBurst) {
   BurstProgress ahead = overdue(0.2);
