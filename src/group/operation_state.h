@@ -29,6 +29,8 @@ class Operation::State : public std::enable_shared_from_this<State> {
   collective::Attention attention() const { return attention_.read(); }
 
   bool has_begun = false;  // Whether its group has been given it. The endpoint's lock guards this.
+  /// Adds a callback, or runs it if the operation is done.
+  void attach(std::function<void()> action);
 
  private:
   friend class Operation;
@@ -45,7 +47,6 @@ class Operation::State : public std::enable_shared_from_this<State> {
   std::optional<Pointer> try_to_conclude();
   /// Runs the callbacks of an operation whose turn it is, and passes the turn on.
   static void deliver(Pointer operation);
-  void attach(std::function<void()> action);
   /// Returns what a callback threw.
   std::exception_ptr run_callbacks();
   /// As Operation::wait_for().

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "taketurns/units.h"
 
 namespace taketurns {
@@ -14,8 +16,9 @@ class ArrivalClock {
     const Duration least_lead = wall - after.time_since_epoch();
     const Duration most_lead = wall - before.time_since_epoch();
     if (lead_ < least_lead || lead_ > most_lead) {
-      if (abs(least_lead - lead_) > kReadingError) stepped_by_ = after;
+      if (std::max(least_lead - most_lead_, lead_ - most_lead) > kReadingError) stepped_by_ = after;
       lead_ = least_lead;
+      most_lead_ = most_lead;
     }
     now_ = after;
   }
@@ -33,6 +36,7 @@ class ArrivalClock {
   static constexpr Duration kReadingError = std::chrono::microseconds(2);
 
   Duration lead_{};
+  Duration most_lead_{};  // The reading that gave `lead_` allows up to this.
   Time now_{};
   Time stepped_by_{};
 };

@@ -126,6 +126,19 @@ TEST_F(CallbackNames, TellApartTwoThatACallbackHasAttached) {
   expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
 }
 
+TEST_F(CallbackNames, TellApartTwoThatACallbackHasAttachedIfOnlyOneRankRunsThatAtOnce) {
+  std::promise<void> attached;
+  group(0).barrier().on_done([&] {
+    attach_to_receives(0);
+    attached.set_value();
+  });
+  const Operation barrier = group(1).barrier();
+  barrier.wait();
+  barrier.on_done([this] { attach_to_receives(1); });
+  attached.get_future().wait();
+  expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
+}
+
 TEST_F(CallbackNames, TellApartTwoThatNotificationsHaveAttached) {
   in_own_threads([&](int rank) {
     for (const int tag : {0, 1}) {

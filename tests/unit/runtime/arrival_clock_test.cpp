@@ -16,6 +16,13 @@ TEST(ArrivalClock, KeepsItsLeadThroughASlowReading) {
   EXPECT_EQ(clock.arrival_of(kLead + 5900ms), Time(5900ms));
 }
 
+TEST(ArrivalClock, TakesABetterReadingForNoStep) {
+  ArrivalClock clock;
+  clock.compare_clocks(Time(5s), kLead + 5s, Time(5s + 3ms));
+  clock.compare_clocks(Time(6s), kLead + 6s, Time(6s));
+  EXPECT_EQ(clock.arrival_of(kLead + 5900ms), Time(5900ms));
+}
+
 TEST(ArrivalClock, DistrustsStampsFromBeforeTheWallClockWasSet) {
   for (const Duration step : std::initializer_list<Duration>{1s, 20ms, 50us, -1s}) {
     ArrivalClock clock;
