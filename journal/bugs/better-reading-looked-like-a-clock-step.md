@@ -15,6 +15,7 @@ By reading: a socket's first comparison of the clocks had taken over 2 µs. The 
 ## Fix
 
 Only a reading that the last one's whole interval cannot explain is a step.
+The failure was never reproduced. The kernel may instead have begun late to stamp packets, so the test now waits for a stamp.
 
 ## Test
 

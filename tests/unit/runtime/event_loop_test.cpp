@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "sockets/udp_socket.h"
+#include "support/eventually.h"
 #include "test_bytes.h"
 
 namespace taketurns {
@@ -20,6 +21,16 @@ EndpointOptions local_options(double slow_motion = 1) {
 void run_for(EventLoop& loop, Duration time) {
   loop.transport().call_at(loop.transport().now() + time, [&] { loop.stop(); });
   loop.run();
+}
+
+/// The kernel begins to do so for all sockets a while after the first has asked for it.
+bool stamps_arrivals(UdpSocket& socket) {
+  socket.send(socket.address(), ByteVector(1), 1);
+  std::this_thread::sleep_for(20ms);
+  const Time reading = std::chrono::steady_clock::now();
+  ByteVector buffer(kMaxBatchBytes);
+  const std::optional<ReceivedBatch> batch = socket.receive(buffer);
+  return batch && batch->arrived < reading - 10ms;
 }
 
 TEST(EventLoop, RunsWhatOtherThreadsPostInOrder) {
@@ -59,8 +70,9 @@ TEST(EventLoop, ReadsAnOverdueBacklogBeforeItsTimersRetry) {
   constexpr uint64_t kDatagrams = 200;
   EventLoop loop(local_options());
   Transport& transport = loop.transport();
-  run_for(loop, 50ms);  // The kernel begins to stamp packets a moment after it is asked to.
+  run_for(loop, 50ms);
   UdpSocket peer(loopback());
+  ASSERT_TRUE(eventually([&] { return stamps_arrivals(peer); }));
   for (uint64_t sent = 0; sent < kDatagrams; ++sent) peer.send(loop.address(), ByteVector(100), 100);
   std::this_thread::sleep_for(30ms);
   transport.call_at(transport.now(), [&] {
