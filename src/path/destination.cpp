@@ -61,11 +61,11 @@ void Destination::on_answered(const Address& address) {
   if (silent_since_ && name_.last_began() >= *silent_since_) name_.drop_lookup();
   if (doubts_while_silent()) doubted_at_ = clock_.now();
   earlier_silence_ += present_silence();
-  if (silent_since_ && is_visiting() && answered_ != address) std::erase(tour_.unvisited, answered_);
+  if (silent_since_ && is_visiting() && answered_ != address) tour_.strike_off(answered_);
   silent_since_.reset();
   if (std::exchange(answered_, address) != address) tries_others_until_ = Time::min();
-  if (is_touring() && address == tour_.home && tour_.unvisited.empty()) tour_ = {};
-  if (is_touring()) {
+  tour_.on_answered(address);
+  if (tour_.is_under_way()) {
     next_move_ = clock_.now() + kVisitTime;  // What the search has tried during a silence was no visit.
     search_.set_now();
   }
@@ -110,25 +110,16 @@ bool Destination::vouches(Time opened, Duration patience) {
   if (doubts_while_silent()) return false;
   if (is_visiting()) return true;  // Only inquiries are made there.
   if (name_.asked_as_of() < doubted_at_ && now - doubted_at_ < patience) return false;
-  if (tour_.phase == Tour::Phase::owed) begin_tour();
-  if (is_touring() && !is_visiting()) return false;
+  if (tour_.is_owed()) begin_tour();
+  if (tour_.is_under_way() && !is_visiting()) return false;
   if (!is_confirmed()) return !name_.is_unknown() && now - responder_since_ >= patience;
   return name_.last_ended() >= opened || now - name_.last_began() >= std::min(patience, kPatienceWithKnownResponder);
 }
 
-void Destination::visit_others(Duration stale) {
-  if (!is_touring() || tour_.absent_before <= stale) tour_ = {Tour::Phase::owed, answered_, {}, time_absent()};
-}
-
 void Destination::begin_tour() {
-  tour_.unvisited = name_.addresses();
-  if (std::erase(tour_.unvisited, tour_.home) == 0 || tour_.unvisited.empty()) {
-    tour_ = {};
-    return;
-  }
-  tour_.phase = Tour::Phase::under_way;
-  if (silent_since_ || is_visiting()) return;
-  address_ = tour_.unvisited.front();
+  const std::optional<Address> first = tour_.begin();
+  if (!first || silent_since_ || is_visiting()) return;
+  address_ = first;
   next_move_ = clock_.now() + kVisitTime;
   search_.set_now();
   on_moved_();
@@ -136,20 +127,14 @@ void Destination::begin_tour() {
 
 // The present address has had its time. An outage of this host does not count, since the session is silent then.
 void Destination::continue_tour(Time now) {
-  const bool has_tried_to_return = address_ == tour_.home && tour_.unvisited.empty();
-  std::erase_if(tour_.unvisited, [this](const Address& other) { return other == address_ || !name_.lists(other); });
-  if (has_tried_to_return || (tour_.unvisited.empty() && !is_visiting())) {
-    tour_ = {};
-    address_ = answered_;
-    return;
-  }
-  address_ = tour_.unvisited.empty() ? tour_.home : tour_.unvisited.front();
-  next_move_ = now + kVisitTime;
+  const std::optional<Address> next = tour_.go_on(address_, answered_);
+  address_ = next ? next : answered_;
+  if (next) next_move_ = now + kVisitTime;
 }
 
 void Destination::on_same_responder(const Address& address) {
   if (may_lead_to_another(address)) aliases_.push_back(address);
-  if (!is_touring() || address_ != address) return;
+  if (!tour_.is_under_way() || address_ != address) return;
   next_move_ = clock_.now();
   search_.set_now();
 }
@@ -191,8 +176,7 @@ void Destination::return_to_fallback() {
 }
 
 bool Destination::is_searching() const {
-  const bool stays_for_visit = std::ranges::find(tour_.unvisited, answered_) != tour_.unvisited.end();
-  return silent_since_ || (is_touring() && !stays_for_visit) ||
+  return silent_since_ || (tour_.is_under_way() && !tour_.has_yet_to_visit(answered_)) ||
          clock_.now() < (name_.lists(answered_) ? tries_others_until_ : stream_waits_until_);
 }
 
@@ -218,13 +202,13 @@ void Destination::take_lookup(Time now) {
     poll_interval_ = kPollInterval.first;
   }
   if (!name_.take_result(now)) return;
-  if (is_touring() && !name_.lists(tour_.home)) tour_ = {};
+  tour_.on_lookup();
   next_lookup_ = now + lookup_interval_;
   lookup_interval_ = std::min(2 * lookup_interval_, kLookupInterval.second);
 }
 
 void Destination::try_next_address(Time now) {
-  if (is_touring() && !silent_since_) return continue_tour(now);
+  if (tour_.is_under_way() && !silent_since_) return continue_tour(now);
   auto next = std::ranges::find(name_.addresses(), address_);
   if (next != name_.addresses().end() && ++next == name_.addresses().end()) {
     attempt_time_ = std::min(2 * attempt_time_, kAttemptTime.second);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "path/peer_name.h"
+#include "path/tour.h"
 #include "platform/timer.h"
 
 namespace taketurns {
@@ -37,13 +37,13 @@ class Destination {
   /// After that lookup, each of the name's other addresses is visited first, since a standby may have taken over.
   /// The flow stays with one that answers until try_others(). A tour that is under way serves, unless it began at
   /// or before the time_absent() `stale`.
-  void visit_others(Duration stale);
+  void visit_others(Duration stale) { tour_.owe(answered_, time_absent(), stale); }
   /// The session's own responder has answered at this address, so no standby is there.
   void on_same_responder(const Address& address);
   /// Whether the name lists this address, and the session's responder is not known to be there.
   bool may_lead_to_another(const Address& address) const;
   /// Whether the session has left a responder that still answers, for such a visit.
-  bool is_visiting() const { return is_touring() && answered_ != tour_.home; }
+  bool is_visiting() const { return tour_.is_away_at(answered_); }
 
   /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
   /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
@@ -69,19 +69,6 @@ class Destination {
   void return_to_fallback();
 
  private:
-  struct Tour {
-    enum class Phase : uint8_t {
-      none,
-      owed,  // It begins once the name has been resolved again.
-      under_way,
-    };
-
-    Phase phase = Phase::none;
-    std::optional<Address> home;
-    std::vector<Address> unvisited;
-    Duration absent_before{};
-  };
-
   /// The last responder at one of the name's addresses.
   struct Sighting {
     Address address;
@@ -89,7 +76,6 @@ class Destination {
     Time since;
   };
 
-  bool is_touring() const { return tour_.phase == Tour::Phase::under_way; }
   /// The outage goes on, and may spoil a lookup too. So the doubt counts from its end.
   bool doubts_while_silent() const { return silent_since_ && doubted_at_ >= *silent_since_; }
   Duration present_silence() const;
@@ -114,7 +100,7 @@ class Destination {
   Time doubted_at_ = Time::min();
   Time stream_waits_until_ = Time::min();
   Time tries_others_until_ = Time::min();
-  Tour tour_;
+  Tour tour_{name_};
   std::vector<Sighting> sightings_;
   Duration earlier_silence_{};
   std::optional<Time> stranger_since_;  // At address().
