@@ -24,7 +24,7 @@ Closing a failed group can take the whole 2 s if several adjacent ranks are sile
 
 ## Test
 
-`Aborts.ReachRanksBeyondThoseThatEndedUnseenWithoutTcp` in tests/sim/groups/endings_test.cpp.
+`Aborts.ReachRanksBeyondThoseThatEndedUnseenWithoutTcp` in tests/sim/groups.
 
 ## Tried and failed
 

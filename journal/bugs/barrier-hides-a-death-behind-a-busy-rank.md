@@ -22,7 +22,7 @@ A death's notice may be flooded a few times.
 
 ## Test
 
-`Deaths.FailABarrier*` in tests/sim/groups/endings_test.cpp.
+`Deaths.FailABarrier*` in tests/sim/groups.
 
 ## Tried and failed
 

@@ -28,7 +28,7 @@ its messages, within a quarter of its limit. In a group of over 64, a rank that 
 
 ## Test
 
-`DeathsWithAllNeighbours.*` and `DeathsBeforeAJoin.*` in tests/sim/groups/endings_test.cpp, and
+`DeathsWithAllNeighbours.*` and `DeathsBeforeAJoin.*` in tests/sim/groups, and
 tests/reproducers/groups/remote-death-beside-dead-neighbours-goes-unseen.sh.
 
 ## Tried and failed

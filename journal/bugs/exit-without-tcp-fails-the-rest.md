@@ -23,7 +23,7 @@ Without TCP, a frozen rank fails only the operations that need it, until it wake
 
 ## Test
 
-`FinishedRanks.FailOnlyWhatNeedsThemWhereNoTcpPasses` and `FrozenRanks.*` in tests/sim/groups/endings_test.cpp, and
+`FinishedRanks.FailOnlyWhatNeedsThemWhereNoTcpPasses` and `FrozenRanks.*` in tests/sim/groups, and
 tests/reproducers/groups/finished-rank-fails-the-rest-without-tcp.sh.
 
 ## Tried and failed

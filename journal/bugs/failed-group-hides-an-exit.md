@@ -38,7 +38,7 @@ lost in later calls of `new_group`, as it does if its pause fails that group.
 ## Test
 
 `test_new_group_misses_no_loss_after_the_default_group_has_failed` in tests/system/torch/test_joining.py, and `FrozenRanks.Are*` and
-`CutOffRanks.*` in tests/sim/groups/endings_test.cpp.
+`CutOffRanks.*` in tests/sim/groups.
 
 ## Tried and failed
 

@@ -26,7 +26,7 @@ unwitnessed, is noticed after 1.5 s.
 
 ## Test
 
-`FinishedRanks.MayRunTheirNextProgramOnTheSamePort` in tests/sim/groups/endings_test.cpp, and
+`FinishedRanks.MayRunTheirNextProgramOnTheSamePort` in tests/sim/groups, and
 tests/reproducers/groups/next-program-of-a-finished-rank-fails-the-rest.sh.
 
 ## Tried and failed

@@ -24,7 +24,7 @@ None.
 
 ## Test
 
-`Departures.LeaveNoRankWaiting*` in tests/sim/groups/endings_test.cpp.
+`Departures.LeaveNoRankWaiting*` in tests/sim/groups.
 
 ## Tried and failed
 

@@ -30,7 +30,7 @@ takes up to 1 s more if ranks have ended unseen, within the old limit of 2 s.
 
 ## Test
 
-`Departures.OfMostRanks*` and `Aborts.*` in tests/sim/groups/endings_test.cpp, and
+`Departures.OfMostRanks*` and `Aborts.*` in tests/sim/groups, and
 tests/reproducers/groups/goodbyes-are-lost-when-most-ranks-leave-together.sh. `Departures.OfAllRanksTogetherKeepNoneWaiting` guards the cost.
 
 ## Tried and failed

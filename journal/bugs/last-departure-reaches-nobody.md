@@ -22,7 +22,7 @@ In a group of six or more, the last ranks to close keep a few senders for 2 s.
 
 ## Test
 
-`Departures.*` in tests/sim/groups/endings_test.cpp.
+`Departures.*` in tests/sim/groups.
 
 ## Tried and failed
 

@@ -24,7 +24,7 @@ Two more notices in a failed group for each further silence.
 
 ## Test
 
-`FrozenRanks.AreNamedBeyondTheirNeighboursThoughTheyHaveDeniedAnEarlierLoss` in tests/sim/groups/endings_test.cpp.
+`FrozenRanks.AreNamedBeyondTheirNeighboursThoughTheyHaveDeniedAnEarlierLoss` in tests/sim/groups.
 
 ## Tried and failed
 

@@ -27,7 +27,7 @@ silence. The threads of its store and of Gloo never count.
 
 ## Test
 
-`FinishedRanks.FailNoReceiveFromAnybodyWhileAThreadCouldStillSend` in tests/sim/groups/endings_test.cpp, `IdleThreads.*`,
+`FinishedRanks.FailNoReceiveFromAnybodyWhileAThreadCouldStillSend` in tests/sim/groups, `IdleThreads.*`,
 `Attention.OnlyAWaitBlocks`, `FaultSearch.HealthyJobsEndWell`, and tests/reproducers/groups/finished-rank-fails-a-rank-with-two-threads.sh.
 
 ## Tried and failed

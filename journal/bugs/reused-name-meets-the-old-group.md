@@ -23,7 +23,7 @@ None while all ranks are reachable. Otherwise the join starts up to 0.2 s after 
 
 ## Test
 
-`ReusedNames.*` in tests/sim/groups/endings_test.cpp, `FaultSearch.HealthyJobsEndWell`, and
+`ReusedNames.*` in tests/sim/groups, `FaultSearch.HealthyJobsEndWell`, and
 tests/reproducers/groups/reused-group-name-fails-after-a-lost-goodbye.sh.
 
 ## Tried and failed

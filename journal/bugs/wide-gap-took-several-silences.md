@@ -23,7 +23,7 @@ One more kind of notice. With 499 of 500 ranks killed, the survivor's search and
 
 ## Test
 
-`DeathsWithAllNeighbours.ShowAfterOneSilenceHoweverManyWentUnseen` in tests/sim/groups/endings_test.cpp.
+`DeathsWithAllNeighbours.ShowAfterOneSilenceHoweverManyWentUnseen` in tests/sim/groups.
 `Firewalls.ARankThatIsSoughtAcrossAGapIsAskedToDialOut` fails if the notice is ignored.
 
 ## Tried and failed
