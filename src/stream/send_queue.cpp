@@ -4,6 +4,15 @@
 #include <cassert>
 
 namespace taketurns {
+namespace {
+
+uint32_t bytes_in_both(const Fragment& one, const Fragment& other) {
+  const uint32_t start = std::max(one.offset, other.offset);
+  const uint32_t end = std::min(one.offset + one.length, other.offset + other.length);
+  return one.message == other.message && start < end ? end - start : 0;
+}
+
+}  // namespace
 
 bool SendQueue::has_outstanding() const {
   return unreceived_ > (has_unsent() ? Bytes(bytes_from({next_.message, next_.offset})) : Bytes());
@@ -121,9 +130,12 @@ SendQueue::Position SendQueue::position_in(uint64_t message, uint64_t offset) co
   return offset < bytes_of(message).size() ? Position{message, static_cast<uint32_t>(offset)} : Position{message + 1};
 }
 
-// The short end of a message may pass where nothing else does. Later packets may be smaller than the run's first.
+// The short end of a message may pass where nothing else does, while the rest is still in flight. Later packets may be
+// smaller than the run's first.
 void SendQueue::on_received(const Fragment& fragment) {
-  if (lost_.empty() || fragment.length >= last_loss_.length) losses_in_a_row_ = 0;
+  const Fragment& last = last_loss_.fragment;
+  last_loss_.repaired += bytes_in_both(fragment, last);
+  if (fragment.length >= last.length || (lost_.empty() && last_loss_.repaired >= last.length)) losses_in_a_row_ = 0;
   lost_in_a_row_.datagram = last_loss_.datagram;
   count_as_received(fragment);
 }
@@ -155,7 +167,7 @@ void SendQueue::on_lost(const Fragment& fragment, const LostData& packet) {
   if (has_arrived(fragment)) return count_as_received(fragment);
   if (losses_in_a_row_++ == 0) lost_in_a_row_ = packet;
   lost_in_a_row_.datagram = std::max(lost_in_a_row_.datagram, packet.datagram);
-  last_loss_ = {fragment.length, packet.datagram};
+  last_loss_ = {fragment, packet.datagram};
   lost_in_a_row_.paused_by_last = packet.paused_by_last;
   if (Fragment* last = lost_.empty() ? nullptr : &lost_.back();
       last != nullptr && last->message == fragment.message && last->offset + last->length == fragment.offset) {

@@ -113,8 +113,9 @@ class SendQueue {
   uint64_t losses_in_a_row_ = 0;
   LostData lost_in_a_row_;
   struct {
-    uint32_t length = 0;
+    Fragment fragment;
     uint32_t datagram = 0;
+    uint32_t repaired = 0;  // How many of its bytes have arrived since.
   } last_loss_;
   uint64_t arrived_ = 0;  // The receiver is known to have this many messages.
   Position next_;

@@ -191,6 +191,40 @@ TEST(BlockedData, IsNotHiddenByItsOwnShortPieces) {
   }
 }
 
+// Each smaller MTU that is tried leaves another short piece, which arrives before the rest is found lost.
+TEST(BlockedData, FailsOnTimeOnALongPath) {
+  const std::vector<std::byte> data(1 << 20);
+  for (int phase = 0; phase < 8; ++phase) {
+    TwoMachines pair;
+    for (const Machine* machine : {&pair.a, &pair.b}) pair.bed.add_switches_before(*machine, 1000);  // 50 ms each way.
+    pair.a.mtu = Bytes(phase % 2 == 0 ? 9000 : 1500);
+    pair.a.restart();
+    pair.b.open_sink({.timeout = 10s});
+    SendStream& sender = pair.a.open_sender(pair.b, {.timeout = 10s});
+    if (phase % 4 > 1) dynamic_cast<Outbox&>(sender).send_whole_lines();
+    pair.bed.run_for(3s);
+    sender.send({std::span(data).first(phase < 4 ? data.size() : 3000)});
+    if (phase < 4) pair.bed.run_for(170us * phase);
+    pair.bed.filter = [](const sim::Datagram& packet) { return packet.bytes.size() < 500; };
+    EXPECT_LT(pair.bed.run_until([&] { return sender.state() == StreamState::failed; }, 60s), 10'500ms) << phase;
+  }
+}
+
+TEST(BlockedData, FlowsAgainOnceALongPathHasFoundItsSmallerMtu) {
+  for (const size_t size : {1400, 3000, 100'000}) {
+    TwoMachines pair;
+    for (const Machine* machine : {&pair.a, &pair.b}) pair.bed.add_switches_before(*machine, 1000);
+    pair.b.open_sink({.timeout = 10s});
+    SendStream& sender = pair.a.open_sender(pair.b, {.timeout = 10s});
+    pair.bed.run_for(3s);
+    pair.bed.filter = [](const sim::Datagram& packet) { return packet.bytes.size() < 600; };
+    sender.send(Payload::copy_of(std::vector<std::byte>(size)));
+    pair.bed.run_for(30s);
+    EXPECT_EQ(sender.acknowledged().messages, 1) << size;
+    EXPECT_EQ(sender.state(), StreamState::flowing) << size;
+  }
+}
+
 TEST(FrozenJob, OutlivesTheShortestTimeout) {
   for (Duration phase = 0ms; phase < 500ms; phase += 25ms) {
     TwoMachines pair;
