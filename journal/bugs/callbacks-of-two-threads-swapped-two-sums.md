@@ -26,11 +26,23 @@ Labels tell both apart.
 ## Cost
 
 More programs are refused: those whose threads attach callbacks to one group's operations, which then run in different orders on different ranks, even where swapping their collectives would do no harm.
+Each signature has 8 more bytes. Attaching a callback takes one more lock.
 
 ## Test
 
 `CallbackNames.TellApartTwoThatDifferentThreadsHaveAttached`, `TellApartTwoThatShareNeitherThreadNorGroup` and `TellApartTwoThreadsInGroupsOfEachHost`.
+The two cases that remain are `CallbacksInNoOrder.OpenBug*`, which are expected to fail.
 
-## Cost
+## Tried and failed
 
-Each signature has 8 more bytes. Attaching a callback takes one more lock.
+Two stricter checks were built. Each turned a swap into a failure, and each failed right programs too.
+
+| A call is refused if | Swaps that it shows | Right programs that it fails |
+| --- | --- | --- |
+| The two callbacks come from groups of different names | Both | Four, such as a sum that follows each host's own barrier |
+| The same, while another thread's callback is unfinished | That of unrelated groups | Two, such as that sum beside a listener |
+
+No check can do better. Each case has a right twin, `CallbacksInNoOrder.Agree*`, which runs the very same code with other numbers in its buffers.
+There the program puts its threads or its messages in order by itself, and means its first sum to meet the other rank's first, as the two ends of a pipeline do.
+The library is given the same calls, from the same threads, in the same order. So it must pair both programs alike, and a failure at the second call or at the close would fail the twin as well.
+Only the program can say which it means, by a label.

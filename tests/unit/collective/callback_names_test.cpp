@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "collective/local_job.h"
+#include "support/known_fault.h"
 #include "support/throws_error.h"
 
 namespace taketurns {
@@ -13,17 +14,19 @@ namespace {
 /// A callback that starts a sum of one number.
 class Sum {
  public:
-  std::function<void()> in(Group& group) {
+  std::function<void()> in(Group& group, int32_t term = 1) {
+    data_ = {term};
     return [this, &group] { started_.set_value(group.all_reduce(bytes(data_), DataType::int32)); };
   }
   void await_start() const { operation_.wait(); }
+  bool succeeds() const { return operation_.get().wait_for(kForever) && !operation_.get().error(); }
   int32_t result() const {
     operation_.get().wait();
     return data_[0];
   }
 
  private:
-  Numbers data_{1};
+  Numbers data_;
   std::promise<Operation> started_;
   std::shared_future<Operation> operation_ = started_.get_future();
 };
@@ -217,6 +220,80 @@ TEST_F(CallbackNames, DoNotMatterWhereTheGroupKeepsTheOrder) {
   group(1).barrier();
   for (const int rank : {0, 1}) group(rank).barrier().on_done(sums[rank][0].in(group(rank)));
   for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
+}
+
+/// Each rank has two threads, whose callbacks follow receives in different groups, and rank 1 begins with the other
+/// group. The library sees the same calls whether the ranks mean to pair their sums by group, or in the order of time.
+class CallbacksInNoOrder : public CallbackNames {
+ protected:
+  enum class Pairs : uint8_t { by_group, by_time };
+  using Source = std::function<Group&(int rank, int index)>;
+
+  int32_t term(Pairs pairs, int rank, int step) {
+    return (pairs == Pairs::by_group ? step ^ rank : step) == 0 ? 1 : 100;
+  }
+
+  void attach(Pairs pairs, int step, const Source& source, const std::function<int(int rank)>& sender) {
+    in_own_threads([&](int rank) {
+      source(rank, step ^ rank)
+          .receive({}, sender(rank))
+          .on_done(sums[rank][step].in(group(rank), term(pairs, rank, step)));
+    });
+  }
+
+  /// Rank 0's first sum, or nothing if that fails. The second threads attach their callbacks only after it.
+  std::optional<int32_t> with_late_threads(Pairs pairs) {
+    const Source source = [&](int rank, int index) -> Group& { return index == 0 ? group(rank) : *others[rank]; };
+    for (const int step : {0, 1}) {
+      attach(pairs, step, source, [](int rank) { return 1 - rank; });
+      for (const int rank : {0, 1}) source(1 - rank, step ^ rank).send({}, rank);
+      if (!succeeds(step)) return std::nullopt;
+    }
+    return sums[0][0].result();
+  }
+
+  /// The same if all are attached at first, to groups that have no name or member in common with the other rank's.
+  std::optional<int32_t> with_unrelated_groups(Pairs pairs) {
+    const GroupEndpointOptions of_mates{{.listen = job.members[0].with_port(0), .key = job.key}};
+    const std::array mates{GroupEndpoint(of_mates), GroupEndpoint(of_mates)};
+    std::optional<Group> own[2][2];
+    std::optional<Group> partners[2][2];
+    for (const int index : {0, 1}) {
+      for (const int rank : {0, 1}) {
+        GroupOptions options{.members = {job.members[rank], mates[rank].address()},
+                             .name = std::to_string(2 * rank + index)};
+        own[rank][index].emplace(job.endpoints[rank], options);
+        options.rank = 1;
+        partners[rank][index].emplace(mates[rank], options);
+      }
+    }
+    for (const int step : {0, 1})
+      attach(
+          pairs, step, [&](int rank, int index) -> Group& { return *own[rank][index]; }, [](int) { return 1; });
+    bool has_failed = false;
+    for (const int step : {0, 1}) {
+      for (const int rank : {0, 1}) partners[rank][step ^ rank]->send({}, 0);
+      has_failed |= !succeeds(step);
+    }
+    return has_failed ? std::nullopt : std::optional(sums[0][0].result());
+  }
+
+ private:
+  bool succeeds(int step) const { return sums[0][step].succeeds() && sums[1][step].succeeds(); }
+};
+
+TEST_F(CallbacksInNoOrder, OpenBugSwapTwoSumsIfTheOtherThreadsAreLate) {
+  expect_known_fault(with_late_threads(Pairs::by_group).value_or(2) != 2, "the sums were swapped");
+}
+
+TEST_F(CallbacksInNoOrder, OpenBugSwapTwoSumsIfTheirGroupsAreUnrelated) {
+  expect_known_fault(with_unrelated_groups(Pairs::by_group).value_or(2) != 2, "the sums were swapped");
+}
+
+TEST_F(CallbacksInNoOrder, AgreeIfTheProgramOrdersTheirThreads) { EXPECT_EQ(with_late_threads(Pairs::by_time), 2); }
+
+TEST_F(CallbacksInNoOrder, AgreeIfTheProgramOrdersTheirMessages) {
+  EXPECT_EQ(with_unrelated_groups(Pairs::by_time), 2);
 }
 
 }  // namespace
