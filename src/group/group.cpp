@@ -128,7 +128,7 @@ class Group::Implementation {
     return std::make_unique<Implementation>(endpoint, joined.options, group_, std::move(joined.change));
   }
 
-  NextGroup begin_change(const ChangeOptions& options) {
+  void check_change(const ChangeOptions& options) const {
     for (const int excluded : options.excluded) collective::check_rank(excluded, size, "excluded rank");
     require(std::ssize(std::set(options.excluded.begin(), options.excluded.end())) < size,
             "a group cannot exclude all of its ranks");
@@ -137,6 +137,10 @@ class Group::Implementation {
     require(size + options.newcomers <= collective::kMaxRanksToChange,
             fmt::format("a group that shrinks or grows may have {} ranks at most", collective::kMaxRanksToChange));
     require(options.patience >= Duration(0), "the patience must not be negative");
+  }
+
+  NextGroup begin_change(const ChangeOptions& options) {
+    check_change(options);
     require(!has_changed_.exchange(true),
             "this generation has been shrunk or grown already; use the one that followed");
     return begin(endpoint, trusts_closed_ports_ && options.newcomers > 0,
@@ -353,6 +357,7 @@ std::optional<Error> Group::error() const { return implementation_->error(); }
 std::optional<Error> Group::death_of(int rank) const { return implementation_->death_of(rank); }
 bool Group::has_left(int rank) const { return implementation_->has_left(rank); }
 int Group::newcomers_waiting() const { return implementation_->newcomers_waiting(); }
+void Group::check_change(const ChangeOptions& options) const { implementation_->check_change(options); }
 NextGroup Group::begin_change(const ChangeOptions& options) { return implementation_->begin_change(options); }
 
 bool Group::has_ended_calls(int rank) const { return implementation_->has_ended_calls(rank); }

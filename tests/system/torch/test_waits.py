@@ -247,6 +247,23 @@ def test_a_change_ends_the_wait_for_a_rank_that_listens():
     ranks.run(wait_in_vain_for_a_listener, 2, TAKETURNS_SILENCE="1000s")
 
 
+def ask_for_invalid_changes():
+    rank, subgroup = start(), dist.new_group()
+    dist.irecv(torch.ones(1), 1 - rank, tag=1).get_future().then(lambda _: None)
+    if rank == 0:
+        for change in (lambda: elastic.grow(-1), lambda: elastic.grow(1, timedelta(seconds=-1))):
+            with pytest.raises(ValueError, match="newcomers|patience"):
+                change()
+        with pytest.raises(ValueError, match="excluded rank"):
+            elastic.shrink([2])
+    dist.barrier()
+    dist.barrier(subgroup)
+
+
+def test_an_invalid_change_ends_no_collectives_beside_a_listener():
+    ranks.run(ask_for_invalid_changes, 2)
+
+
 def give_a_new_group_up(impatient):
     if (rank := start()) < 2:
         with pytest.raises(dist.DistStoreError, match="rank 2 did not join"):

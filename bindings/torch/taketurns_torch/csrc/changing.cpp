@@ -26,9 +26,20 @@ bool ends_within(const Operation& operation, Duration limit) {
   return wait_interruptibly([&](Duration slice) { return operation.wait_for(slice); }, limit);
 }
 
+/// Invalid ones raise ValueError.
+void call_with_arguments(SharedGroup& group, const std::function<void(Group&)>& action) {
+  try {
+    group.call({}, action);
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::invalid_argument) throw std::invalid_argument(c10::str("taketurns: ", error.what()));
+    throw;
+  }
+}
+
 }  // namespace
 
 NextGroup agree_on(const Change& change, SharedGroup& group) {
+  call_with_arguments(group, [&](Group& changing) { changing.check_change(change.options); });
   Groups ending = SharedGroup::all();
   std::erase_if(ending, [&](const auto& each) { return !change.ends_other_groups && each.get() != &group; });
   const bool follows_a_fault = !change.options.excluded.empty() || is_handling_exception();
@@ -45,12 +56,7 @@ NextGroup agree_on(const Change& change, SharedGroup& group) {
 
   bool has_broken = group.is_broken();
   std::optional<NextGroup> next;
-  try {
-    group.call({}, [&](Group& changing) { next = changing.begin_change(change.options); });
-  } catch (const Error& error) {
-    if (error.code() == ErrorCode::invalid_argument) throw std::invalid_argument(c10::str("taketurns: ", error.what()));
-    throw;
-  }
+  call_with_arguments(group, [&](Group& changing) { next = changing.begin_change(change.options); });
   TORCH_CHECK_WITH(DistBackendError, next, "taketurns: the process group has been destroyed");
   std::erase_if(ending, [&](const auto& each) { return each.get() == &group; });
   for (const auto& other : ending) other->call({}, &Group::end_calls);
