@@ -123,13 +123,14 @@ GainEstimate play_cases(const std::vector<Case>& cases, const CompareOptions& op
       });
     }
     tasks.emplace_back([&, index](size_t /*threads*/) {
-      const central::Reference best = central::best_order(with_later_seed(cases.front().scenario, options.file, index));
-      estimate.seeds[index].central = best.whole_run.all.slowdown().value_or(0);
+      const Scenario scenario = with_later_seed(cases.front().scenario, options.file, index);
+      if (central::is_playable(scenario))
+        estimate.seeds[index].central = central::best_order(scenario).whole_run.all.slowdown().value_or(0);
     });
   }
   run_on_all_cores(tasks);
   std::erase_if(estimate.seeds, [](const Slowdowns& seed) {
-    return std::min({seed.tcp, seed.fair, seed.adopted, seed.central}) == 0;
+    return std::min({seed.tcp, seed.fair, seed.adopted}) == 0;
   });
   return estimate;
 }
@@ -141,7 +142,6 @@ void run_compare(const CompareOptions& options) {
   }
   const Scenario everybody = options.load();
   sim::check_playable(everybody);
-  central::check_playable(everybody);
   const auto fixed = static_cast<size_t>(std::ranges::count_if(everybody.jobs, &Job::has_own_policy));
   if (fixed == everybody.jobs.size()) {
     throw Error(ErrorCode::invalid_argument,

@@ -18,7 +18,7 @@ A step is at most a hundredth of the shortest iteration. A scenario that would n
 
 ## Cost
 
-Long scenarios take up to 20 times as long, and those of over 40,000 iterations are refused, by `compare` too.
+Long scenarios take up to 20 times as long, and those of over 40,000 iterations are refused. [`compare` leaves that figure out](compare-refused-a-long-scenario.md).
 
 ## Test
 

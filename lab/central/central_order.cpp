@@ -19,27 +19,32 @@ constexpr double kPatience = 1.3;
 /// Bursts with less time left than this count as alike.
 constexpr Duration kNegligibleTime = 100us;
 
+constexpr int kMaxSteps = 4'000'000;
+
+/// Steps must stay short beside every job's iterations.
+Duration longest_step(const Scenario& scenario) {
+  constexpr int kStepsPerIteration = 100;
+  const Job& quickest = *std::ranges::min_element(scenario.jobs, {}, &Job::solo_iteration);
+  return std::max<Duration>(quickest.solo_iteration() / kStepsPerIteration, 1us);
+}
+
 /// A burst keeps its links to the end of a step, so steps should be short beside most bursts. A long scenario gets
-/// longer ones, but they must stay short beside every job's iterations.
+/// longer ones.
 Duration step_length(const Scenario& scenario) {
   constexpr int kStepsPerBurst = 200;
   constexpr int kUsualSteps = 200'000;
-  constexpr int kMaxSteps = 4'000'000;
-  constexpr int kStepsPerIteration = 100;
+  const Duration longest = longest_step(scenario);
+  if (!is_playable(scenario)) {
+    throw Error(ErrorCode::invalid_argument,
+                fmt::format("with iterations this short, the central order can be played for at most {}. Shorten the "
+                            "duration",
+                            to_string(longest * kMaxSteps)));
+  }
   Duration length = 500us;
-  Duration shortest_iteration = kForever;
   for (const Job& job : scenario.jobs) {
     for (const Step& step : job.steps) length = std::min(length, step.solo / kStepsPerBurst);
-    shortest_iteration = std::min(shortest_iteration, job.solo_iteration());
   }
-  const Duration coarsest = std::max<Duration>(shortest_iteration / kStepsPerIteration, 1us);
-  if (scenario.duration / kMaxSteps > coarsest) {
-    throw Error(
-        ErrorCode::invalid_argument,
-        fmt::format("with iterations of {}, the central order can be played for at most {}. Shorten the duration",
-                    to_string(shortest_iteration), to_string(coarsest * kMaxSteps)));
-  }
-  return std::clamp<Duration>(std::max(length, scenario.duration / kUsualSteps), 1us, coarsest);
+  return std::clamp<Duration>(std::max(length, scenario.duration / kUsualSteps), 1us, longest);
 }
 
 /// Plays a copy of each burst under fair sharing as the run goes, so that the scheduler starves none.
@@ -169,7 +174,7 @@ class Scheduler {
 
 }  // namespace
 
-void check_playable(const Scenario& scenario) { step_length(scenario); }
+bool is_playable(const Scenario& scenario) { return scenario.duration / kMaxSteps <= longest_step(scenario); }
 
 Record play(const Scenario& scenario, Order order) { return Scheduler(scenario, order).play(); }
 

@@ -24,7 +24,7 @@ struct Reference {
 /// The figures of the order with the lower whole-run slowdown.
 Reference best_order(const Scenario& scenario);
 
-/// Throws Error(invalid_argument), as the above do, if the scenario has too many iterations.
-void check_playable(const Scenario& scenario);
+/// False if the scenario has too many iterations. The above then throw Error(invalid_argument).
+bool is_playable(const Scenario& scenario);
 
 }  // namespace taketurns::central

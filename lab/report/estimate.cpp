@@ -71,7 +71,12 @@ std::string describe(const GainEstimate& estimate, const Scenario& scenario) {
            &Slowdowns::tcp);
   add_case("fair", &Slowdowns::fair);
   add_case(policy, &Slowdowns::adopted);
-  add_case("a central scheduler", &Slowdowns::central);
+  const bool has_central = std::ranges::count(estimate.seeds, 0.0, &Slowdowns::central) == 0;
+  if (has_central) {
+    add_case("a central scheduler", &Slowdowns::central);
+  } else {
+    text += "  A central scheduler has no figure, since there are too many or too few iterations.\n";
+  }
 
   text += fmt::format("\n{:<48}{:>7}   95% margin\n", "Saving, as a part of the time under TCP", "mean");
   const auto add_step = [&](const std::string& name, Case from, Case to) {
@@ -86,14 +91,15 @@ std::string describe(const GainEstimate& estimate, const Scenario& scenario) {
            &Slowdowns::tcp, &Slowdowns::fair);
   add_step("turns: fair to " + policy, &Slowdowns::fair, &Slowdowns::adopted);
   add_step("in all: TCP to " + policy, &Slowdowns::tcp, &Slowdowns::adopted);
-  add_step("what a central scheduler would add", &Slowdowns::adopted, &Slowdowns::central);
+  if (has_central) add_step("what a central scheduler would add", &Slowdowns::adopted, &Slowdowns::central);
   return fmt::format("{}\n{}\n", text, conclusion(saving(estimate, &Slowdowns::tcp, &Slowdowns::adopted), policy));
 }
 
 std::string estimate_json(const GainEstimate& estimate) {
   nlohmann::ordered_json json{{"connections", estimate.connections}, {"seeds", nlohmann::json::array()}};
   for (const auto& [tcp, fair, adopted, central] : estimate.seeds) {
-    json["seeds"].push_back({{"tcp", tcp}, {"fair", fair}, {"adopted", adopted}, {"central", central}});
+    json["seeds"].push_back({{"tcp", tcp}, {"fair", fair}, {"adopted", adopted}, {"central", nullptr}});
+    if (central != 0) json["seeds"].back()["central"] = central;
   }
   return json.dump(2) + '\n';
 }
@@ -102,8 +108,10 @@ bool is_estimate_json(std::string_view text) try {
   const auto json = nlohmann::json::parse(text);
   GainEstimate estimate;
   json.at("connections").get_to(estimate.connections);
-  for (const nlohmann::json& seed : json.at("seeds"))
-    estimate.seeds.push_back({seed.at("tcp"), seed.at("fair"), seed.at("adopted"), seed.at("central")});
+  for (const nlohmann::json& seed : json.at("seeds")) {
+    const double central = seed.at("central").is_null() ? 0 : seed.at("central").get<double>();
+    estimate.seeds.push_back({seed.at("tcp"), seed.at("fair"), seed.at("adopted"), central});
+  }
   return estimate_json(estimate) == text;
 } catch (const nlohmann::json::exception&) {
   return false;

@@ -14,7 +14,7 @@ struct Slowdowns {
   double tcp = 0;
   double fair = 0;
   double adopted = 0;  ///< With every job on the scenario's policy.
-  double central = 0;
+  double central = 0;  ///< Zero if the central order gave no figure.
 };
 
 /// A figure over several seeds.

@@ -46,6 +46,19 @@ def test_the_estimate_plays_each_case_with_each_seed(tmp_path):
     )
 
 
+def test_a_scenario_that_is_too_long_for_the_central_order_keeps_its_other_figures(tmp_path):
+    brief = SCENARIO[SCENARIO.index("[[job]]") :].replace('"job"', '"brief"').replace('"70ms"', '"1ms"')
+    file = tmp_path / "jobs.toml"
+    file.write_text(
+        SCENARIO.replace('"2s"', '"60s"') + 'stop = "2s"\n' + brief.replace('"300KB"', '"1KB"') + 'stop = "1s"\n'
+    )
+    for _ in range(2):  # The second run replaces the first one's estimate.
+        printed = taketurns("compare", file, "--out", tmp_path, "--seeds", "1")
+    assert "central scheduler has no figure" in printed and "would add" not in printed
+    (seed,) = json.loads((tmp_path / "estimate.json").read_text())["seeds"]
+    assert seed.pop("central") is None and min(seed.values()) >= 1
+
+
 def test_jobs_with_a_policy_of_their_own_are_counted_and_some_must_have_none(tmp_path):
     file = tmp_path / "jobs.toml"
     file.write_text(SCENARIO + 'policy = "taketurns"\n')
