@@ -18,7 +18,7 @@ Each group records the first rank to close its connection without a goodbye, and
 
 ## Cost
 
-One more write when a rank goes. The launcher's signal can still come before that write, which takes a few milliseconds, and the job is then `unknown`. A job that an operator cancels host by host can show as `failed`.
+One more write when a rank goes. The launcher's signal can still come before that write, which takes a few milliseconds, and the job is then `unknown`. A job that an operator cancels host by host [then showed as `failed`](status-called-a-cancelled-job-failed.md).
 
 ## Test
 

@@ -41,6 +41,7 @@ struct Flow {
 struct Rank {
   bool is_stale() const { return !snapshot->has_ended && written < -kStaleAfter; }
   bool is_running() const { return !snapshot->has_ended && !is_stale(); }
+  std::pair<std::string_view, uint64_t> host() const { return {snapshot->process.host, snapshot->process.network}; }
   /// Null if it has no such group.
   const GroupActivity* group(uint64_t id) const {
     const auto found = std::ranges::find(groups, id, &GroupActivity::id);

@@ -70,6 +70,13 @@ Ranks first_to_go(const Job& job) {
   });
 }
 
+/// A cancellation reaches hosts one after another, but all the ranks of one host at once.
+bool was_outlived_on_its_host(const Job& job, const Rank& gone) {
+  return std::ranges::any_of(job.ranks, [&](const Rank& rank) {
+    return rank.host() == gone.host() && std::ranges::count(seen_to_go(rank), gone.number) > 0;
+  });
+}
+
 /// A launcher may stop the other ranks before any call of theirs has failed.
 std::optional<Finding> find_death_before_a_stop(const Job& job) {
   if (job.is_running()) return std::nullopt;
@@ -80,12 +87,13 @@ std::optional<Finding> find_death_before_a_stop(const Job& job) {
     });
     return was_stopped(rank) && !has_gone_on ? first_death(group) : -1;
   });
-  const char* const doubt = dead.empty() ? " A job that is cancelled can look the same." : "";
-  if (dead.empty()) dead = first_to_go(job);
+  const bool is_confirmed = !dead.empty();
+  if (!is_confirmed) dead = first_to_go(job);
   if (dead.empty()) return std::nullopt;
-  return Finding{Kind::dead, dead,
-                 fmt::format("{} died first, and the other ranks were then stopped.{}",
-                             capitalized(name_ranks(job, dead)), doubt)};
+  const std::string name = capitalized(name_ranks(job, dead));
+  if (is_confirmed || was_outlived_on_its_host(job, job.ranks[dead.front()]))
+    return Finding{Kind::dead, dead, name + " died first, and the other ranks were then stopped."};
+  return Finding{Kind::went_first, dead, name + " went just before the others. It died, or the job was cancelled."};
 }
 
 /// The first rank to exit with an error, unless the job has worked since.

@@ -18,8 +18,8 @@ std::string in_words(std::vector<std::string> items) {
 }
 
 std::string_view to_string(Finding::Kind kind) {
-  constexpr std::array kNames{"dead",    "failed",    "silent",   "stuck",    "deadlock",
-                              "stalled", "straggler", "slow_nic", "lossy_nic"};
+  constexpr std::array kNames{"dead",     "failed",  "went_first", "silent",   "stuck",
+                              "deadlock", "stalled", "straggler",  "slow_nic", "lossy_nic"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

@@ -11,9 +11,10 @@ inline constexpr double kHungAfter = 15;
 struct Finding {
   enum class Kind : uint8_t {
     dead,
-    failed,  ///< A call has failed, and no rank is known to have died.
-    silent,  ///< Frozen, cut off, or on a host that has died.
-    stuck,   ///< Its application has not made the call that the others wait in.
+    failed,      ///< A call has failed, and no rank is known to have died.
+    went_first,  ///< It died, or was the first that a cancellation reached.
+    silent,      ///< Frozen, cut off, or on a host that has died.
+    stuck,       ///< Its application has not made the call that the others wait in.
     deadlock,
     stalled,  ///< The files do not show who is to blame.
     straggler,

@@ -12,6 +12,7 @@ constexpr size_t kMaxSkippedShown = 5;
 
 std::string_view state_of(const Report& report, size_t job) {
   const std::optional<Finding>& hang = report.stalls[job].hang;
+  if (hang && hang->kind == Finding::Kind::went_first) return "unknown";
   if (hang) return hang->kind == Finding::Kind::dead || hang->kind == Finding::Kind::failed ? "failed" : "hung";
   if (report.jobs[job].is_running()) return "running";
   // A job may have gone on without a rank whose file stopped long before.

@@ -77,12 +77,9 @@ std::optional<Finding> blame_absent_rank(const Job& job, const std::string& open
 
 /// Whether any of them shares its host with another rank. NCCL passes data between such ranks without the plugin.
 bool have_neighbours(const Job& job, const Ranks& ranks) {
-  const auto host_of = [](const Rank& rank) {
-    return std::pair(std::string_view(rank.snapshot->process.host), rank.snapshot->process.network);
-  };
   std::map<std::pair<std::string_view, uint64_t>, int> counts;
-  for (const Rank& rank : job.ranks) ++counts[host_of(rank)];
-  return counts.size() > 1 && std::ranges::any_of(ranks, [&](size_t at) { return counts[host_of(job.ranks[at])] > 1; });
+  for (const Rank& rank : job.ranks) ++counts[rank.host()];
+  return counts.size() > 1 && std::ranges::any_of(ranks, [&](size_t at) { return counts[job.ranks[at].host()] > 1; });
 }
 
 std::optional<Finding> explain(const Job& job, const Standstill& still) {

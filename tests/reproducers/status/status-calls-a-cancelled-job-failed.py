@@ -1,7 +1,6 @@
 #!/usr/bin/env -S python3 -B
-"""A healthy job is cancelled or preempted: each rank gets SIGTERM, 30 ms apart, as on different hosts. status.md says
-that such a job is `unknown`. `status` says that it failed because a rank died. CONTROL=1 stops all ranks at one
-moment."""
+"""A healthy job is cancelled or preempted: each rank gets SIGTERM, 30 ms apart, although they share a host. The
+job should be `unknown`. `status` says that it failed because a rank died. CONTROL=1 stops all ranks at one moment."""
 
 import pathlib
 import sys

@@ -49,6 +49,9 @@ class ReportingJob : public collective::SimulatedJob {
   }
   const Snapshot& file(int rank) const { return files_[rank]; }
 
+  /// From their next files on, the ranks say that they share a host.
+  void share_a_host(int one, int other) { files_[other].process.host = files_[one].process.host; }
+
   /// Each rank sends the next so many small messages, and another thread there is always waiting for one.
   void start_heartbeats(Duration interval, int count) {
     for (int rank = 0; rank < size(); ++rank) {

@@ -96,11 +96,20 @@ constexpr std::array kFaults{
           }},
     Fault{"KilledUnderALauncher",
           [](ReportingJob& job, int rank) {
+            job.share_a_host(rank, (rank + 1) % job.size());
             job.kill_visibly(rank);
             job.after(20ms, [&job] {
               for (sim::Host& host : job.hosts) host.kill();
             });
             return Truth{"dead", {rank}};
+          }},
+    Fault{"KilledOrCancelledOnOneHostFirst",
+          [](ReportingJob& job, int rank) {
+            job.kill_visibly(rank);
+            job.after(20ms, [&job] {
+              for (sim::Host& host : job.hosts) host.kill();
+            });
+            return Truth{"went_first", {rank}};
           }},
     Fault{"ExitUnderALauncher",
           [](ReportingJob& job, int rank) {

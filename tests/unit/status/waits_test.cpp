@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "modelled_job.h"
+#include "support/known_fault.h"
 
 namespace taketurns::status {
 namespace {
@@ -84,6 +85,12 @@ TEST_P(Waits, AJobThatWorksOrComputesRuns) {
     EXPECT_EQ(verdict(files), "");
     EXPECT_THAT(alerted(), testing::IsEmpty());
   }
+}
+
+TEST_P(Waits, OpenBugASpareThreadsFirstWaitPassesForAHang) {
+  work_until(kStill);
+  for (int rank = 0; rank < size; ++rank) group(files[rank]).message_waits.push_back({(rank + 1) % size, kStill - 1s});
+  expect_known_fault(!verdict(files).empty(), verdict(files));
 }
 
 TEST_P(Waits, ALongCollectiveIsAHangOnlyIfNoDataMoves) {
@@ -187,6 +194,17 @@ TEST_P(Waits, OnlyAJobThatSaysSoHasEnded) {
   EXPECT_EQ(verdict(files), named("dead", 1));
   for (Snapshot& file : files) file.has_ended = true;
   EXPECT_THAT(state(), HasSubstr("job: ended"));
+}
+
+TEST_P(Waits, OnlyARankOnItsOwnHostShowsThatTheFirstToGoWasNotCancelled) {
+  work_until(kStill);
+  for (Snapshot& file : files) age(file, kStill);
+  for (int rank = 1; rank < size; ++rank) group(files[rank]).gone = {0};
+  EXPECT_EQ(verdict(files), named("went_first", 0));
+  EXPECT_THAT(state(), HasSubstr("job: unknown"));
+  files[1].process.host = files[0].process.host;
+  EXPECT_EQ(verdict(files), named("dead", 0));
+  EXPECT_THAT(state(), HasSubstr("job: failed"));
 }
 
 TEST_P(Waits, ExitCodesTellAFailureFromASuccess) {
