@@ -18,7 +18,7 @@ There is nothing to gain where no link carries two jobs.
 
 ## Cost
 
-None. Jobs that share a lightly used link, and lose time only to their skew, still break the promise.
+None. Jobs that share a lightly used link [were mended later](audit-blamed-skew-and-misnamed-a-late-burst.md).
 
 ## Test
 

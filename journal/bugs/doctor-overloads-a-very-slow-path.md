@@ -27,4 +27,4 @@ The doctor takes 50 s at 256 kbit/s, where it took 31 s. A queue of other traffi
 
 ## Tried and failed
 
-Nothing. Probes go no slower than one in 10 ms, so under about 128 kbit/s the doctor still overloads the path.
+Nothing. Probes go no slower than one in 10 ms, so the doctor still overloads a slow enough path. It was right at 96 and 64 kbit/s, after 75 and 99 s, and had no report after 220 s at 32 kbit/s.

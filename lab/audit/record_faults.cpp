@@ -86,20 +86,25 @@ void check_timeline(const Evidence& evidence, JobId id, std::span<const Duration
   const auto extra_of = [&](const Burst& burst) {
     return extra_time(scenario, job.steps[burst.step], with_route_costs(evidence, burst, share_of(burst)));
   };
-  // A burst that could not keep its bound may have been under way for any time when its first outage began.
-  const auto due_from = [&](const Burst& burst) {
+  const auto check_excused = [&](const Burst& burst) {
     const auto first = std::ranges::find_if(outages, [&](const Outage& outage) { return outage.overlaps(burst); });
     const Duration began = std::max(burst.compute_start, first->event->at);
-    return is_out_of_reach(evidence, burst, share_of(burst), began) ? began : burst.compute_start;
+    const auto is_in_time_from = [&](Duration from) {
+      return is_accounted_for(from, burst.end - longest, extra_of(burst));
+    };
+    // A burst that could not keep its bound may have been under way for any time when its first outage began.
+    if (is_in_time_from(is_out_of_reach(evidence, burst, share_of(burst), began) ? began : burst.compute_start)) return;
+    faults.push_back(
+        is_in_time_from(began)
+            ? fmt::format("{}: already late when an outage began, at {:.3f} s", job.name, to_seconds(began))
+            : fmt::format("{}: slow to recover, at {:.3f} s", job.name, to_seconds(burst.end)));
   };
 
   const Burst* previous = nullptr;
   for (const Burst& burst : bursts_of(evidence.record, id)) {
     check_hole(previous ? previous->end + kRounding : job.start + longest, burst.compute_start);
     if (previous && burst.compute_start < previous->end - kRounding) faults.push_back(job.name + ": rows overlap");
-    if (evidence.of(burst).is_excused && !is_accounted_for(due_from(burst), burst.end - longest, extra_of(burst))) {
-      faults.push_back(fmt::format("{}: slow to recover, at {:.3f} s", job.name, to_seconds(burst.end)));
-    }
+    if (evidence.of(burst).is_excused) check_excused(burst);
     const auto lies_within = [&](const Outage& outage) {
       return outage.is_total && outage.event->at + kOutageOnset < burst.start && burst.end < outage.until;
     };

@@ -2,6 +2,8 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <numbers>
+#include <set>
 
 #include "audit/checks.h"
 #include "audit/neighbours.h"
@@ -20,19 +22,49 @@ constexpr double kWithHeaders = 1.05;
 
 bool is_slower(double slowdown, double other) { return slowdown > other * (1 + kMargin); }
 
-/// More than 1 where links are offered more than they can carry, so that no schedule could help.
+/// The mean of the largest of so many absolute values of standard Gaussian draws.
+double mean_of_largest(double draws) {
+  constexpr int kSteps = 800;
+  constexpr double kStep = 0.01;
+  double mean = 0;
+  for (int step = 0; step < kSteps; ++step)
+    mean += kStep * (1 - std::pow(std::erf((step + 0.5) * kStep / std::numbers::sqrt2), draws));
+  return mean;
+}
+
+/// A burst cannot end before its latest sender has sent its own part, even with the fabric to itself.
+double slowdown_by_skew(const Scenario& scenario, const Job& job) {
+  std::set<uint32_t> senders;
+  Rate fastest;
+  for (const Flow& flow : job.flows) {
+    senders.insert(flow.source);
+    const Worker& worker = scenario.workers[job.first_worker + flow.source];
+    for (uint32_t nic = 0; nic < worker.nics; ++nic)
+      fastest = std::max(fastest, scenario.links[worker.uplink_of(nic)].rate * worker.nics);
+  }
+  const auto count = static_cast<double>(senders.size());
+  const double lateness = mean_of_largest(count) * to_seconds(job.skew);
+  double lost = 0;
+  for (const Step& step : job.steps) {
+    const double own_part = std::max(to_seconds(step.solo) / count, to_seconds(step.burst / fastest));
+    lost += std::max(lateness + own_part - to_seconds(step.solo), 0.0);
+  }
+  return 1 + lost / static_cast<double>(job.steps.size()) / to_seconds(job.solo_iteration());
+}
+
+/// More than 1 where workers are skewed, or links are offered more than they can carry, so that no schedule could help.
 double min_slowdown(const Scenario& scenario) {
   const std::vector<Rate> offered = offered_load(scenario).links;
   IdealRouting routing(scenario);
   double sum = 0;
   for (JobId id = 0; id < scenario.jobs.size(); ++id) {
-    double overload = 1;
+    double least = slowdown_by_skew(scenario, scenario.jobs[id]);
     for (const Flow& flow : scenario.jobs[id].flows) {
       for (const auto [link, part] : routing.possible(flow)) {
-        overload = std::max(overload, offered[link] * kWithHeaders / scenario.links[link].rate);
+        least = std::max(least, offered[link] * kWithHeaders / scenario.links[link].rate);
       }
     }
-    sum += overload * scenario.jobs[id].worker_count;
+    sum += least * scenario.jobs[id].worker_count;
   }
   return sum / static_cast<double>(scenario.workers.size());
 }
@@ -135,7 +167,7 @@ Verdict check_gain(const Scenario& scenario, const Figures& figures, const Figur
     leave_untested(verdict, "there is nothing to gain, since no two jobs share a link");
   } else if (fair_slowdown < kUncontended * min_slowdown(scenario)) {
     leave_untested(verdict,
-                   "there is nothing to gain, since fair sharing is within 5% of the best that the load allows");
+                   "there is nothing to gain, since fair sharing is within 5% of the best that load and skew allow");
   } else {
     add_breach(verdict, "no measurable gain over fair sharing");
   }

@@ -15,9 +15,9 @@ def script():
         Path("scenario.toml").write_text(text + ("" if CONTROL else cut(f"{at}ms", "300ms")))
         taketurns("sim", "scenario.toml", "--out", "run")
         said = verdict(taketurns("audit", "run"), 3)
-        if "slow to recover" in said:
+        if "record fault" in said:
             break
-    return "slow to recover" in said, said
+    return "record fault" in said, said
 
 
 play(script)

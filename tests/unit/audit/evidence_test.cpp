@@ -4,6 +4,7 @@
 #include "audit/audit.h"
 #include "audit/outages.h"
 #include "sim/player.h"
+#include "support/known_fault.h"
 #include "support/scenarios.h"
 
 namespace taketurns {
@@ -189,7 +190,7 @@ TEST(PathDelay, ThatBeginsLaterDoesNotExcuseABurstThatWasAlreadyStuck) {
   taketurns::Run run = sim::play(two_switches("6s", pair_jobs(1) + events, {.scale = 10})).run;
   EXPECT_THAT(compute_figures(run).record_faults, IsEmpty());
   run.scenario.events.erase(run.scenario.events.begin());
-  EXPECT_THAT(compute_figures(run).record_faults, Contains(HasSubstr("slow to recover")));
+  EXPECT_THAT(compute_figures(run).record_faults, Contains(HasSubstr("already late")));
 }
 
 TEST(HostNoise, OfABusyHostExcusesNothing) {
@@ -229,19 +230,57 @@ burst = "1500MB"
   EXPECT_THAT(audit_of(run).promises[2].breaches, Contains(HasSubstr("failed without cause")));
 }
 
-TEST(Gain, IsNotDueFromJobsThatShareNoLink) {
-  const auto gain_with = [](const char* second) {
-    const std::string job =
-        "[[job]]\nname = \"{}\"\npattern = \"pairs\"\nworkers = [{}]\ncompute = \"90ms\"\n"
-        "burst = \"1MB\"\nskew = \"20ms\"\n";
-    const std::string jobs =
-        fmt::format(fmt::runtime(job), "first", R"("a", "b")") + fmt::format(fmt::runtime(job), "second", second);
-    const taketurns::Run run = sim::play(two_switches("4s", jobs, {.scale = 10})).run;
-    const Figures figures = compute_figures(run);
-    return audit(run, figures, &figures).promises[3].outcome;
+/// The verdict on two skewed jobs that do no better than under fair sharing. The first runs from "a" to "b".
+Outcome gain_with(std::string_view second, std::string_view burst) {
+  const auto job = [burst](std::string_view name, std::string_view workers) {
+    return fmt::format(
+        "[[job]]\nname = '{}'\npattern = 'pairs'\nworkers = [{}]\ncompute = '90ms'\nburst = '{}'\nskew = '20ms'\n",
+        name, workers, burst);
   };
-  EXPECT_EQ(gain_with(R"("a", "a")"), Outcome::untested);
-  EXPECT_EQ(gain_with(R"("a", "b")"), Outcome::broken);
+  const std::string jobs = job("first", "'a', 'b'") + job("second", second);
+  const taketurns::Run run = sim::play(two_switches("20s", jobs, {.policy = LabPolicy::fair, .scale = 20})).run;
+  const Figures figures = compute_figures(run);
+  return audit(run, figures, &figures).promises[3].outcome;
+}
+
+TEST(Gain, IsNotDueFromJobsThatShareNoLink) {
+  EXPECT_EQ(gain_with("'a', 'a'", "8MB"), Outcome::untested);
+  EXPECT_EQ(gain_with("'a', 'b'", "8MB"), Outcome::broken);
+}
+
+TEST(Gain, IsNotDueFromJobsThatLoseTimeOnlyToTheirSkew) {
+  EXPECT_EQ(gain_with("'a', 'b'", "500KB"), Outcome::untested);
+}
+
+TEST(Recovery, IsNotBlamedForABurstThatWasAlreadyLate) {
+  const std::string events =
+      event("pause", R"(workers = ["job0/1"])", "1s", "1s") + event("cut", R"(link = ["a", "b"])", "1900ms", "200ms");
+  taketurns::Run run = sim::play(two_switches("4s", pair_jobs(1) + events, {.scale = 10})).run;
+  run.scenario.events.erase(run.scenario.events.begin());
+  EXPECT_THAT(compute_figures(run).record_faults, testing::ElementsAre(HasSubstr("already late when an outage began")));
+}
+
+std::vector<std::string> faults_on_a_long_path(const std::string& events) {
+  const std::string text = R"(duration = "9s"
+[fabric]
+nic = "100Mbit"
+links = [{ between = ["a", "b"], rate = "20Mbit" }]
+buffer = "2ms"
+delay = "100ms"
+[[job]]
+name = "job"
+workers = ["a", "a", "a", "a", "a", "a", "a", "a", "b", "b", "b", "b", "b", "b", "b", "b"]
+pattern = "pairs"
+compute = "100ms"
+burst = "40KB"
+)";
+  return compute_figures(sim::play(parse_scenario(text + events, "test.toml")).run).record_faults;
+}
+
+TEST(PathDelay, OpenBugAFirstBurstOfManyRoundTripsPassesForASlowRecovery) {
+  EXPECT_THAT(faults_on_a_long_path(""), IsEmpty());
+  const std::vector<std::string> faults = faults_on_a_long_path(event("cut", R"(link = ["a", "b"])", "353ms", "1us"));
+  expect_known_fault(!faults.empty(), testing::PrintToString(faults), Shows::by_chance);
 }
 
 TEST(Duplicates, ThatHalveALinkAreNotBlamedOnTheTransport) {

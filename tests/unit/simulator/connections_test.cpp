@@ -3,6 +3,7 @@
 
 #include "audit/figures.h"
 #include "sim/player.h"
+#include "support/known_fault.h"
 #include "support/scenarios.h"
 
 namespace taketurns::sim {
@@ -26,6 +27,14 @@ TEST(TcpConnections, FillTheNicAndDoNotOverflowIt) {
   const Playback played = play(with_text(two_switches("1s", pair_jobs(1), connections(8)), "1MB", "10MB"));
   EXPECT_EQ(played.ports[played.run.scenario.workers[0].uplink].overflowed, 0U);
   EXPECT_LT(played.run.bursts.back().end - played.run.bursts.back().start, 110ms);
+}
+
+TEST(SimulatedCubic, OpenBugFourConnectionsOnOneLinkDoBetterThanTheKernels) {
+  constexpr double kLeastOfTheKernels = 1.34;  // From journal/earlier-results.md.
+  const Scenario scenario = with_text(shipped_scenario("four-jobs", connections(4)), "25s", "15s");
+  const double slowdown = compute_figures(play(scenario).run).whole_run.all.slowdown().value_or(0);
+  EXPECT_GT(slowdown, 1);
+  expect_known_fault(slowdown < kLeastOfTheKernels, fmt::format("a slowdown of {:.3f}", slowdown));
 }
 
 TEST(TcpConnections, AreHashedOneByOneAndCarryEqualParts) {
