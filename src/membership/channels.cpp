@@ -274,8 +274,8 @@ bool Channels::settled() const {
 
 void Channels::close(int peer) {
   Link& link = links_[peer];
-  if (link.sender) link.sender->abort(roster_.farewell);
-  if (link.receiver) link.receiver->abort(roster_.farewell);
+  if (link.sender) link.sender->abort(roster_.farewell_to(peer));
+  if (link.receiver) link.receiver->abort(roster_.farewell_to(peer));
   end_turn(link);
   link = {.closed = true};
 }

@@ -405,7 +405,10 @@ void Membership::record_death(int rank, const Error& error, uint64_t collectives
   uint64_t& limit = limits_.try_emplace(rank, UINT64_MAX).first->second;
   const uint64_t lowest = std::min({limit, collectives, callbacks_.collectives_closing()});
   if (std::exchange(limit, lowest) == lowest && !is_cause) return;
-  if (is_cause) mark_dead(rank, error);
+  if (is_cause) {
+    mark_dead(rank, error);
+    roster_.deaths[rank] = to_reason(error);
+  }
   Notice notice = notice_of(Kind::death, death_of(rank), lowest);
   notice.rank = rank;
   notice.blames = true;

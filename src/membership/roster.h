@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -11,7 +12,14 @@ namespace taketurns::collective {
 
 /// What all the parts of one group share. Membership keeps it.
 struct Roster {
+  static constexpr std::string_view kNoFarewell = "the stream is no longer needed";
+
   int size() const { return static_cast<int>(members.size()); }
+  /// The reason that the streams with this rank are closed with.
+  const std::string& farewell_to(int peer) const {
+    const auto death = deaths.find(peer);
+    return farewell == kNoFarewell && death != deaths.end() ? death->second : farewell;
+  }
 
   Core& transport;
   std::string name;
@@ -21,7 +29,9 @@ struct Roster {
   Directory& directory;
   bool has_joined = false;
   /// The reason that streams are closed with, once the group has failed or this rank has left it.
-  std::string farewell = "the stream is no longer needed";
+  std::string farewell{kNoFarewell};
+  /// Until then, that for each rank that counts as dead. It may only be cut off, and hear of its loss this way first.
+  std::map<int, std::string> deaths{};
   Duration silence{};
 
   /// This rank's is always known, a neighbour's once the two have met, and every other once the group has joined.

@@ -107,6 +107,27 @@ TEST(Shrink, ALeaderThatComesBackAtTheSilenceAwaitsTheLastOfTheOthers) {
   }
 }
 
+// Without TCP it counts as dead, and may hear of that first from the streams that the others have closed.
+TEST(Shrink, ARankThatComesBackAtTheSilenceIsToldOfItsOwnLoss) {
+  for (int step = 0; step < 60; ++step) {
+    SCOPED_TRACE(step);
+    Random random(step);
+    ElasticJob job(4, 1 + step, 4s, false);
+    job.pause = step % 3 == 0 ? 100ms : 10s;
+    job.pass(1s + random.up_to(1s));
+    job.separate({3}, step % 2 == 0);
+    job.pass(3800ms + random.up_to(1s));
+    job.separate({});
+    job.pass(8s);
+    for (int host = 0; host < job.size(); ++host) {
+      const std::optional<Error>& failure = job.career(host).stays.at(0).failure;
+      if (!failure) continue;
+      EXPECT_EQ(failure->code(), ErrorCode::peer_silent) << host << ": " << failure->what();
+      EXPECT_FALSE(failure->failed_ranks().empty()) << host << ": " << failure->what();
+    }
+  }
+}
+
 TEST(Shrink, DropsARankWhoseLinkPassesProbesButNoData) {
   for (const int victim : {0, 3}) {
     for (const bool is_both_ways : {false, true}) {
