@@ -1,6 +1,6 @@
 # Limits of groups and NICs that stay
 
-Each of these was examined for a fix. Only the first two were tried on a real kernel. The rest are argued, and nothing was built for them.
+Each of these was examined for a fix. Only the first two were tried on a real kernel. The rest are argued, and no fix was built for them. `WaitLimits.*` shows the first three waits.
 [Deaths that show late](deaths-that-cannot-show-sooner.md) have their own page.
 
 ## NICs that each work in one direction
@@ -11,7 +11,9 @@ the fault is a filter that passes ARP. It would also need handshakes that answer
 
 ## ARP after a carrier returns
 
-A group of two lost one link's carrier for 1.1 or 2.2 s, from either end of a veth pair. In 15 repairs, data moved again within 0.06 s each time. So the delay of a second has no test yet.
+A group of two lost one link's carrier for 1.1 or 2.2 s, from either end of a veth pair. In 15 repairs, data moved again within 0.06 s each time, since both ends had forgotten their neighbours, and one asked at once.
+With a switch between the hosts it shows every time: 0.83 to 0.86 s after five cuts of 1.2 s, against 0.01 s if the carrier stays (`network/arp-holds-data-up-after-a-carrier-returns`).
+Only the cut host has forgotten, and it asks once a second. `arp_evict_nocarrier=0` removed the delay. A process without `CAP_NET_ADMIN` can neither set that nor delete the pending entry, so the library cannot help.
 
 ## Waits and timeouts
 
@@ -23,6 +25,14 @@ A group of two lost one link's carrier for 1.1 or 2.2 s, from either end of a ve
 | Without a `generation`, a late rank's groups fail until it has caught up. | Meeting a later group paired different rounds, which gave wrong sums. |
 | Without TCP, a rank that returns after `silence` fails the group. | The others have counted it as finished, and may have gone on without its part. |
 | One failed allocation in the core fails every stream of the endpoint. | The exception may have cut a change of shared state short. Going on would need every path of the core to be safe against that. |
+
+Some cases are the rules at work, and have no row in the known issues:
+
+- A receive that is still posted may take a message, even after a wait for it has timed out. `withdraw` says whether it has.
+- A sync that outlasts a stream's timeout fails it, as a rank that is away for `silence` fails a group. Those are what the two limits mean.
+- A Python handler that raises at the end of a collective aborts the group. The program cannot tell that the call has succeeded, and a retry would be paired with the others' next call.
+- A collective can succeed on some ranks only, as any last message can be lost. `took_effect` settles that. For a message, the receiver's success is the answer.
+- A name's count of groups is kept for good, since to forget it would pair different rounds. A `generation` needs none.
 
 ## A helper that reports a death without TCP
 

@@ -24,7 +24,7 @@ None is known.
 
 A later profile of 6,000 groups spent 42% of its time in the failure detector, which worked out the least silence of all groups again for each group. It now does that once for each review, and a waiting
 call's reminders grow rarer with the number of groups, as greetings do. On four cores of a machine with a load of 180, 6,000 groups then finished in 45 s, where none had joined before. That is too slow to rely on, so the limit stays listed.
-Spacing out the streams' invitations too did not help, and was undone.
+Spacing out the streams' invitations too did not help, and was undone. At a load of 47, 6,000 groups took 14 s, and 12,000 timed out after 45 s (`groups/many-thousands-of-joins-time-out`).
 
 ## Test
 

@@ -1,5 +1,6 @@
 // Shrinking, in chosen cases.
 #include "changes/expectations.h"
+#include "support/known_fault.h"
 
 namespace taketurns::collective {
 namespace {
@@ -435,6 +436,15 @@ TEST(Shrink, WaitsForACallbackThatMayYetStartACollective) {
   for (const int rank : {0, 1}) job.hosts[rank].run([&, rank] { job.process(rank).communicator->give_up_place(2); });
   job.pass(1s);
   EXPECT_EQ(decided, 2);
+}
+
+TEST(Shrink, OpenBugAMinorityCannotOutliveDeathsWithoutTcp) {
+  ElasticJob job(3, 1, ElasticJob::kSilence, false);
+  job.pass(1s);
+  for (const int host : {1, 2}) job.kill(host);
+  job.pass(8s);
+  EXPECT_EQ(check_record(job.careers), "");
+  expect_known_fault(job.working().empty(), job.career(0).error ? job.career(0).error->what() : "no error");
 }
 
 }  // namespace

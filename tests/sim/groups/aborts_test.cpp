@@ -1,5 +1,6 @@
 // Aborts that must pass ranks which have ended, in virtual time.
 #include "groups/ending_job.h"
+#include "support/known_fault.h"
 
 namespace taketurns::collective {
 namespace {
@@ -57,6 +58,19 @@ TEST(Aborts, ReachRanksBeyondThoseThatEndedUnseenWithoutTcp) {
       EXPECT_THAT(job.error_of(0), HasSubstr("enough")) << to_string(since_their_end) << exits;
     }
   }
+}
+
+TEST(Abort, OpenBugShowsAsADeathIfItsProcessIsKilledBeforeAnyRankHasHeardIt) {
+  EndingJob job(3);
+  job.receive_from(0, 2);
+  job.is_cut = [](int from, int) { return from == 2; };
+  job.abort(2, "enough");
+  job.pass(1ms);
+  job.is_cut = [](int, int) { return false; };
+  job.kill_visibly(2);
+  job.pass(2s);
+  EXPECT_THAT(job.error_of(0), HasSubstr("rank 2"));
+  expect_known_fault(job.error_of(0).find("enough") == std::string::npos, job.error_of(0));
 }
 
 }  // namespace

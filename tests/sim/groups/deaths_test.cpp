@@ -212,5 +212,16 @@ TEST(OpenBug, ADeathBeforeJoiningShowsLate) {
   expect_known_fault(!has_shown, job.error_of(0));
 }
 
+TEST(OpenBug, ADeathBeforeJoiningShowsOnlyAtTheTimeoutUnlessAllListen) {
+  SimulatedJob job(4, 1, {.timeout = kTimeout, .silence = kSilence});
+  job.kill_visibly(1);
+  job.all_reduce_except(1, 10);
+  job.pass(kSilence + 2s);
+  const bool has_shown = job.outcomes[0].time.has_value();
+  job.pass(kTimeout);
+  EXPECT_THAT(job.error_of(0), HasSubstr("rank 1"));
+  expect_known_fault(!has_shown, job.error_of(0));
+}
+
 }  // namespace
 }  // namespace taketurns::collective

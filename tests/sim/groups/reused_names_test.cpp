@@ -1,5 +1,6 @@
 // Groups that take the name of an earlier one, in virtual time.
 #include "groups/ending_job.h"
+#include "support/known_fault.h"
 
 namespace taketurns::collective {
 namespace {
@@ -149,6 +150,21 @@ TEST(ReusedNames, MeetNoLateRankThatAGroupInBetweenLeftOut) {
   job.all_reduce(2, 10);
   job.pass(500ms);
   job.expect_sums(10);
+}
+
+TEST(ReusedNames, OpenBugALateRankFailsAsManyGroupsAsTheOthersHaveGivenUp) {
+  EndingJob job(2);
+  job.lingers = true;
+  for (const int rank : {0, 1}) job.close(rank);
+  job.pass(1s);
+  job.regroup(0);
+  job.pass(kTimeout + 1s);
+  job.close(0);
+  job.pass(2100ms);
+  for (const int rank : {0, 1}) job.regroup(rank);
+  job.all_reduce_except(-1, 10);
+  job.pass(2s);
+  expect_known_fault(!job.has_succeeded(1), job.error_of(1));
 }
 
 }  // namespace
