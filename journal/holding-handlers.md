@@ -23,9 +23,27 @@ Letting the program go on was meant to cover a second wait that stalls. It moved
 
 Two programs look alike to the backend. Both have a sum that waits for a late rank, and a signal. In one the handler saves the tensor, and must not run.
 In the other it sets the flag for which the program is polling, and must. A handler therefore runs after 5 s in which no data has moved,
-with a warning. If the late rank comes just then, the tensor changes under it. A posted `irecv` is the same case from the start.
+with a warning. If the late rank comes just then, the tensor changes under it.
 
 A fixed 5 s failed `torch/torch-second-handler-sees-tensors-change`, whose peer is 7 s late for every sum. So the length of the wait in which the signal came is added.
 That at most doubles a delay which the handler has had already. A rank that is much later than before still tears the checkpoint.
 
-Only stopping the operation for the length of the handler would close that. Release 0.3 did, and [it hung or spoiled other programs](handlers-and-pairing.md).
+Release 0.3 stopped the operation for the length of the handler, and [that hung or spoiled other programs](handlers-and-pairing.md).
+
+## Watching what a handler reads
+
+The two programs do differ in whether the handler touches the tensor, and a `TorchFunctionMode` around the handler can see that. Two such modes were built as prototypes, and run on real processes.
+Each handler reads a tensor of ones twice, beside a stalled sum.
+
+| At a read of the tensor | The last of three ranks comes between the reads | The late one of two ranks first needs the handler's barrier |
+| --- | --- | --- |
+| Nothing, as today | **1, then 3** | 1, then 1 |
+| Wait for the sum | 3, then 3 | **Both ranks time out** |
+| Read a copy that was made as the handler began | 1, then 1 | 1, then 1 |
+
+Waiting fails a right program, and a likely one: a distributed checkpoint, for a signal that reached one rank before its sum and another after it. A limit on that wait only moves the 5 s.
+
+The copy passes both. It held no partial sums, with three ranks or five, so an earlier belief that it would was wrong for a rank that is merely late. But `state_dict()` reads by views, and a mode cannot tell
+whether a view will be read or written. A handler that loads or swaps weights would write to the copy, and lose that silently, which is worse. Nor does a mode see NumPy's views or other threads. So it was not kept.
+
+What is left to try is to give the collective other memory, as [a receive gets](bugs/irecv-changed-during-a-handler.md). The core would have to rebind the buffers of a plan that is under way. That has not been built.

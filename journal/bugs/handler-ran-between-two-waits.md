@@ -15,8 +15,8 @@ Handlers were held only in a backward pass whose hook had waited.
 
 ## Fix
 
-[One hold](../holding-handlers.md) covers unfinished collectives, `backward()` with hooks, batches, calls on objects and changes. A posted `irecv`, and
-a collective that has stalled for 5 s, can still change a tensor under a handler.
+[One hold](../holding-handlers.md) covers unfinished collectives, `backward()` with hooks, batches, calls on objects and changes. A
+collective that has stalled for 5 s can still change a tensor under a handler.
 
 ## Cost
 

@@ -14,18 +14,20 @@ All of a model's callbacks ran on one thread.
 
 ## Fix
 
-Once a callback has waited for a program's own future for 30 s, the later ones begin on another thread. If one of them completes that future, that proves the need, and later steps do not wait.
-Their collectives may pass a waiting callback, since labels guard those. Messages and other backends' calls may not.
+Once a callback has waited for a program's own future, or stood still in the program's code, the later ones begin on another thread. If one of them completes that future, that proves the need, and later steps do not wait.
+It takes half a second, as in 0.4, if the hook is known only to compute. Otherwise it takes 30 s, since callbacks that communicate never overlapped in 0.4, and may share a buffer.
 
-A wait by other means than a future is **still open**.
+A later callback still waits for an earlier one on the same work. So do its messages and its calls of other backends. Its collectives may pass only a callback that waits for a future, since labels guard those.
+
+A wait by an event or a lock is **still open** in a hook whose callbacks communicate. It looks like a slow upload on one rank, which a collective must not pass.
 
 ## Cost
 
-The first step takes those 30 s.
+A first step with several buckets takes those 30 s. Callbacks that only compute may overlap one that stands still, as they do with Gloo.
 
 ## Test
 
-`test_a_callback_may_wait_for_that_of_a_later_bucket` and `test_callbacks_that_pass_a_waiting_one_still_send_after_it`. `test_a_callback_may_use_an_event_to_wait_for_a_later_bucket` is expected to fail.
+In tests/system/torch/test_ddp_hooks.py, `test_a_callback_may_wait_for_that_of_a_later_bucket` and the tests after it. `test_a_callback_may_use_an_event_to_wait_for_a_later_buckets_collective` is expected to fail.
 
 ## Tried and failed
 

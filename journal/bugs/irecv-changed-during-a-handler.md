@@ -18,10 +18,12 @@ Before a handler runs, each posted receive that has matched no message gets othe
 After the handler, each gets its tensor back, or its message is copied there. A wait for it, or a call on the same memory, does that sooner, in the order of the calls.
 So no copy outlives a handler, and a program that gets no signal runs as before.
 
-Some cases are **still open**. A receive that was dropped, or whose tensor is not contiguous, can be written back during the handler (`torch/irecv-still-changes-during-a-handler`).
-A receive's future must complete although a handler runs, since the handler may wait for its callback.
-And a collective that has stalled for 5 s must go on, since the handler may wait for the late rank. Its partial sums are in the tensor by then, so a detour has no right value to show.
-Only a copy that is made before every asynchronous call would have one, and [that was built and dropped](handler-sees-half-a-sum.md#tried-and-failed).
+The tester of the fixes showed that this missed receives which the backend settles unasked (`torch/irecv-still-changes-during-a-handler`): a dropped one, one with a future, and a non-contiguous one at any
+later collective. Each of those steps is now put off until the detour ends. A staged message that has come before the handler is written before it.
+
+A callback on the receive's future is the program's own reader of that message, like a thread that waits for it. So it still runs during a handler, which may need its answer to a peer.
+
+[A collective that has stalled](../holding-handlers.md#watching-what-a-handler-reads) is **still open**.
 
 ## Cost
 
@@ -29,7 +31,7 @@ Each `irecv` enters a list. A message that comes during a handler is copied once
 
 ## Test
 
-`test_a_posted_receive_leaves_its_tensor_alone_during_a_handler` and `test_receives_keep_their_order_and_memory_across_handlers`. `test_a_stalled_sum_leaves_its_tensor_alone_during_a_handler` is expected to fail.
+`test_a_posted_receive_leaves_its_tensor_alone_during_a_handler` and the four tests after it in tests/system/torch/test_held_signals.py.
 
 ## Tried and failed
 

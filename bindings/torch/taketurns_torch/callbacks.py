@@ -68,6 +68,12 @@ def _seen_done(origin: _Origin) -> _Origin:
     return dataclasses.replace(origin, seen_done_by=threading.get_ident())
 
 
+def _note_demand(origin: _Origin | None) -> None:
+    """During a signal handler, a receive's future completes only if something needs it."""
+    if origin and origin.sources and not origin.needs_only_collectives:
+        extension.load().note_demand(origin.sources)
+
+
 def _noting_completion(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def set_result(self: Any, result: Any) -> None:
@@ -129,13 +135,16 @@ def _relay_in_turn(sequence: Sequence, future: Any, origin: _Origin, relay: Any)
         relay.set_result(None)
 
     if origin.needs_only_collectives:
-        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works),))
+        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works, future),))
 
     @extension.for_pytorch
     def pass_on_from_its_completer(_: Any) -> None:
         """If a turn may have completed it before the attachment, the callback must follow that turn on every rank."""
         is_outside_turns = origin.sources or (_origin_of(future) or origin).seen_done_by or not sequence.turns
-        sequence.add(pass_on) if ddp_hooks.current_sequence() and (origin.turns or not is_outside_turns) else pass_on()
+        if ddp_hooks.current_sequence() and (origin.turns or not is_outside_turns):
+            sequence.add(pass_on, future=future)
+        else:
+            pass_on()
 
     # It may never be done, so it must not hold up the sequence.
     _add_done_callback(future, pass_on_from_its_completer)
@@ -149,6 +158,7 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
             return original(future, callback)
         origin = _origin_of(future)
         attachment = extension.load().Callback(_name_of(callback), origin.sources if origin else ())
+        _note_demand(origin)
         known = future if origin else None  # The callback gets this very object, since its origin goes with it.
         exits: list[BaseException] = []
 
@@ -201,7 +211,9 @@ def _awaiting_sources(original: Callable[..., Any]) -> Callable[..., Any]:
 def _noting_a_glance(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def done(future: Any) -> bool:
-        if (is_done := original(future)) and ddp_hooks.current_sequence() and (origin := _origin_of(future)):
+        if not (is_done := original(future)):
+            _note_demand(_origins.get(weakref.ref(future)))
+        elif ddp_hooks.current_sequence() and (origin := _origin_of(future)):
             _set_origin(future, _seen_done(origin))
         return bool(is_done)
 

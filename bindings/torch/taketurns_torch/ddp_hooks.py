@@ -11,9 +11,12 @@ import collections
 import contextvars
 import functools
 import inspect
+import math
 import threading
+import time
 import weakref
 from collections.abc import Callable
+from datetime import timedelta
 from typing import Any
 
 import torch
@@ -133,13 +136,22 @@ def watching_the_hook(original: Callable[..., None]) -> Callable[..., None]:
     return register
 
 
+def _seconds(timeout: timedelta | float = 0.0) -> float:
+    """The limit that these arguments of Work.wait() set. PyTorch counts milliseconds, and takes zero for none."""
+    seconds = timeout.total_seconds() if isinstance(timeout, timedelta) else timeout
+    return seconds if seconds >= 0.001 else math.inf
+
+
 def _finishing_its_callbacks(original: Callable[..., bool]) -> Callable[..., bool]:
     @functools.wraps(original)
     def wait(self: Any, *arguments: Any, **options: Any) -> bool:
-        result = original(self, *arguments, **options)
+        start, result = time.monotonic(), original(self, *arguments, **options)
         if result:
-            turns.finish(lambda turn: turn.follows(self))
-            turns.await_others(self)
+            limit = _seconds(*arguments, **options)
+            end = start + limit
+            if not (turns.finish(lambda turn: turn.follows(self), end) and turns.await_others(self, end)):
+                text = f"taketurns: the wait's timeout of {limit:g} s has passed; the work's callbacks go on"
+                raise torch.distributed.DistBackendError(text)
             _this_thread.awaited_works.append(weakref.ref(self))
         return result
 
@@ -151,7 +163,7 @@ def _minding_its_callbacks(original: Callable[[Any], bool]) -> Callable[[Any], b
 
     @functools.wraps(original)
     def is_completed(self: Any) -> bool:
-        if not original(self) or turns.others_that_follow(self):
+        if not original(self) or turns.do_others_follow(self):
             return False
         sequence = current_sequence()
         if sequence and any(turn.follows(self) and not turn.has_ended for turn in sequence.turns):

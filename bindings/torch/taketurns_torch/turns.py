@@ -4,50 +4,31 @@ from __future__ import annotations
 
 import collections
 import functools
+import math
 import os
-import sys
 import threading
 import time
-import traceback
 import weakref
 from collections.abc import Callable
-from types import CodeType
 from typing import Any
 
 from . import extension, held_signals, interrupts
-from .runner import Runner, is_in_an_action
+from .runner import Runner, await_earlier_actions_on, earlier_actions_on, is_in_an_action
+from .standstill import Place, Standstill
 
-_Place = tuple[tuple[CodeType, int], ...]
 _SLICE = 0.05  # Seconds. A Ctrl-C that the kernel gives to another thread does not end a wait for a lock.
 _SHORT_SLICE = 0.001
-_STALLED_SLICES = 60  # A thread that stands still for so long is taken to be waiting for a callback.
+_STALL = 3.0  # A hook that stands still for so long is taken to be waiting for a callback.
 _CARE_IN_A_SHARED_GROUP = 10  # A wrong guess fails the job there, so it takes so many times as long.
-_WEIGHT_OF_A_BUSY_SLICE = 0.05  # It may be spinning, but is more likely to be computing.
-_FRAMES_OF_A_PLACE = 4
 
 
 class RunningHook:
     """One call of a hook, which may be waiting for a callback by a lock, a queue or a loop."""
 
     def __init__(self) -> None:
-        self._thread = threading.get_ident()
-        self._clock = time.pthread_getcpuclockid(self._thread)
-        self._cpu_time = time.thread_time()
-        self.idle_slices = 0.0
+        self.standstill = Standstill()
         self.has_waited = False
-        self.places: set[_Place] = set()
-
-    def look(self, slices: float) -> _Place | None:
-        """Call it from another thread, after so many slices. None means that it is in PyTorch, or has ended."""
-        frame = sys._current_frames().get(self._thread)
-        if frame is None or frame.f_globals.get("__name__", "").startswith(("torch.", f"{__package__}.")):
-            return None
-        earlier, self._cpu_time = self._cpu_time, time.clock_gettime(self._clock)
-        self.idle_slices += slices * (_WEIGHT_OF_A_BUSY_SLICE if self._cpu_time - earlier > slices * _SLICE / 4 else 1)
-        place = tuple((each.f_code, line) for each, line in traceback.walk_stack(frame))[:_FRAMES_OF_A_PLACE]
-        if self.idle_slices > _STALLED_SLICES / 2:
-            self.places.add(place)
-        return place
+        self.places: set[Place] = set()
 
 
 class Turn:
@@ -103,35 +84,40 @@ class Sequence:
         self._trainer = _Trainer()
         self._groups: frozenset[str] = frozenset()  # Those that the callbacks have used.
         self._own_groups: set[str] = set()  # Nothing else had used these, so nothing can race with them.
-        self._places_of_waits: set[_Place] = set()
-        self._patience_with_other_models = _STALLED_SLICES
+        self._places_of_waits: set[Place] = set()
+        self._patience_with_other_models = _STALL
 
     @functools.cached_property
     def _runner(self) -> Runner:
         return Runner()
 
-    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = ()) -> Turn:
+    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = (), future: Any = None) -> Turn:
+        """It begins only once the earlier turns on that future, or on one of those works, have ended."""
         self._trainer = _this_thread.trainer
         self._trainer.sequences.add(self)
         self.turns.append(turn := Turn(action, works, self._runner))
-        self._runner.add(functools.partial(turn.run, self._await_permission))
+        topics = works if future is None else (*works, weakref.ref(future))
+        self._runner.add(functools.partial(turn.run, self._await_permission), topics)
         return turn
 
-    def finish(self, is_needed: Callable[[Turn], bool] = lambda _: True) -> None:
-        """Returns once the turns that are needed, and all before them, have ended."""
+    def finish(self, is_needed: Callable[[Turn], bool] = lambda _: True, end: float = math.inf) -> bool:
+        """Returns whether the turns that are needed, and all before them, have ended by that monotonic time."""
         count = max((index + 1 for index, turn in enumerate(self.turns) if is_needed(turn)), default=0)
         if not (due := [self.turns.popleft() for _ in range(count)]):
-            return
+            return True
         with held_signals.hold():
             for turn in due:
                 turn.may_communicate.set()
-            for turn in due:
-                _await_end(turn)
+            late = [turn for turn in due if not _await_end(turn, end)]
+            self.turns.extendleft(reversed(late))
+        return not late
 
     def end_pass(self) -> None:
         try:
             self._trainer.ending = self
-            self.finish()
+            if self.turns:
+                self.finish()
+                self._runner.end_round()
         finally:
             self._trainer.ending = None
 
@@ -144,11 +130,11 @@ class Sequence:
         self._groups |= {group}
         behind_another = 0.0
         while not turn.may_communicate.wait(step := self._step()):
-            behind_another = behind_another + step / _SLICE if self._may_pass_another_model() else 0.0
+            behind_another = behind_another + step if self._may_pass_another_model() else 0.0
             if behind_another > self._patience_with_other_models:  # Other ranks may end their passes in another order.
-                self._patience_with_other_models = 0
+                self._patience_with_other_models = 0.0
                 turn.may_communicate.set()
-            elif self._is_hook_waiting(step / _SLICE, group):
+            elif self._is_hook_waiting(step, group):
                 turn.may_communicate.set()
         if turn.is_cancelled:
             raise RuntimeError("taketurns: backward() has raised, so its callbacks start no collectives")
@@ -162,15 +148,17 @@ class Sequence:
             return False
         return all(other is self or self._groups.isdisjoint(other._groups) for other in list(self._trainer.sequences))
 
-    def _is_hook_waiting(self, slices: float, group: str) -> bool:
+    def _is_hook_waiting(self, elapsed: float, group: str) -> bool:
         if (hook := self.running_hook) is None:
             return False
-        place = hook.look(slices)
-        if hook.idle_slices >= _STALLED_SLICES * (1 if group in self._own_groups else _CARE_IN_A_SHARED_GROUP):
+        place = hook.standstill.look(elapsed)
+        if place and hook.standstill.seconds > _STALL / 2:
+            hook.places.add(place)
+        if hook.standstill.seconds >= _STALL * (1 if group in self._own_groups else _CARE_IN_A_SHARED_GROUP):
             self._places_of_waits |= hook.places
         elif hook.has_waited or place not in self._places_of_waits:  # It may only be slow to wake from the last wait.
             return False
-        hook.idle_slices, hook.has_waited = 0, True
+        hook.standstill.seconds, hook.has_waited = 0.0, True
         return True
 
 
@@ -182,35 +170,42 @@ class _ThreadState(threading.local):
 _this_thread = _ThreadState()
 
 
-def _await_end(turn: Turn) -> None:
+def _await_end(turn: Turn, end: float) -> bool:
     try:
-        while not turn.until_ended.acquire(timeout=_SLICE):
+        while not turn.until_ended.acquire(timeout=min(_SLICE, max(end - time.monotonic(), 0))):
             if turn.has_ended:  # A Ctrl-C has kept another wait from giving the lock back.
-                return
+                return True
+            if time.monotonic() >= end:
+                return False
             if runner := turn.runner():
                 runner.note_time(_SLICE)
         turn.until_ended.release()
+        return True
     except KeyboardInterrupt:
         interrupts.abort_busy_groups()
         raise
 
 
-def others_that_follow(work: Any) -> list[Turn]:
+def _others_that_follow(work: Any) -> list[Turn]:
     """The unfinished turns of another thread's hooks that follow this work."""
-    turns = [] if is_in_an_action() else list(_unfinished)
-    return [turn for turn in turns if turn.follows(work) and turn.trainer is not _this_thread.trainer]
+    return [turn for turn in list(_unfinished) if turn.follows(work) and turn.trainer is not _this_thread.trainer]
 
 
-def await_others(work: Any) -> None:
+def do_others_follow(work: Any) -> bool:
+    """Whether await_others() would wait."""
+    return bool(earlier_actions_on((weakref.ref(work),)) if is_in_an_action() else _others_that_follow(work))
+
+
+def await_others(work: Any, end: float) -> bool:
     """It lets none communicate, since this thread's waits have another place on each rank."""
-    for turn in others_that_follow(work):
-        _await_end(turn)
+    if is_in_an_action():
+        return await_earlier_actions_on((weakref.ref(work),), end)
+    return all(_await_end(turn, end) for turn in _others_that_follow(work))
 
 
-def finish(is_needed: Callable[[Turn], bool]) -> None:
+def finish(is_needed: Callable[[Turn], bool], end: float = math.inf) -> bool:
     """Call it before a wait. Only the waits of the hooks' own thread have the same place on every rank."""
-    for sequence in list(_this_thread.trainer.sequences):
-        sequence.finish(is_needed)
+    return all(sequence.finish(is_needed, end) for sequence in list(_this_thread.trainer.sequences))
 
 
 def cancel_all() -> None:

@@ -8,6 +8,7 @@ import sys
 import tempfile
 import threading
 import time
+from datetime import timedelta
 
 import pytest
 import ranks
@@ -220,7 +221,7 @@ def test_a_callback_keeps_its_place_if_a_worker_has_completed_its_future_early()
 
 def clip_by_all_buckets(way):
     start()
-    signal.alarm(20 if way == "event" else 200)
+    signal.alarm(20 if way == "event and shared norm" else 200)
     runner._PATIENCE = 1
 
     def hook(_, bucket):
@@ -229,11 +230,16 @@ def clip_by_all_buckets(way):
             if is_last:
                 while len(squares) < count:
                     time.sleep(0.001)
-                if way == "shared norm":
+                if "shared norm" in way:
                     dist.all_reduce(torch.ones(1))
                 known.set()
                 norm.set_result(None)
-            known.wait() if way == "event" else norm.wait()
+                lock.release()
+            if way == "lock":
+                lock.acquire()
+                lock.release()
+            else:
+                known.wait() if "event" in way else norm.wait()
             return gradients.div_(sum(sorted(squares)))
 
         gradients, is_last, count = bucket.buffer(), bucket.is_last(), bucket.index() + 1
@@ -242,20 +248,111 @@ def clip_by_all_buckets(way):
     model = model_with(hook, find_unused_parameters=True)
     for _ in range(3):
         squares, norm, known = [], torch.futures.Future(), threading.Event()
+        (lock := threading.Lock()).acquire()
         backward(model)
         check_gradients(model)
         runner._PATIENCE = ranks.PATIENCE
     assert len(squares) > 2
 
 
-@pytest.mark.parametrize("way", ["future", "shared norm"])
+@pytest.mark.parametrize("way", ["future", "shared norm", "lock"])
 def test_a_callback_may_wait_for_that_of_a_later_bucket(way):
     ranks.run(clip_by_all_buckets, 2, way)
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
 def test_a_callback_may_use_an_event_to_wait_for_a_later_bucket():
     ranks.run(clip_by_all_buckets, 2, "event")
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_callback_may_use_an_event_to_wait_for_a_later_buckets_collective():
+    ranks.run(clip_by_all_buckets, 2, "event and shared norm")
+
+
+def pass_a_slow_callback(way):
+    """Rank 0's first callback stands still until the last bucket's has begun. Nothing that needs it may pass it."""
+    rank, events, works, last_has_begun = start(), [], [], threading.Event()
+    signal.alarm(120)
+    runner._PATIENCE = 0.5
+
+    def hook(_, bucket):
+        def slow(_):
+            if rank == 0:
+                last_has_begun.wait()
+                time.sleep(1)
+            dist.all_reduce(torch.ones(2))
+            events.append("slow")
+
+        def follow(_):
+            last_has_begun.set()
+            ways = {"wait": works[0].wait, "poll": lambda: list(iter(works[0].is_completed, True))}
+            ways.get(way, lambda: dist.all_reduce(torch.ones(3)))()
+            events.append("last")
+
+        works.append(dist.all_reduce(bucket.buffer(), async_op=True))
+        if bucket.index() == 0:
+            works[0].get_future().then(slow)
+            works[0].get_future().then(lambda _: events.append("same future"))
+        if bucket.is_last():
+            works[-1].get_future().then(follow)
+        return works[-1].get_future().then(lambda done: done.value()[0])
+
+    backward(model_with(hook, find_unused_parameters=True))
+    assert events == ["slow", "same future", "last"]
+
+
+@pytest.mark.parametrize("way", ["collective", "wait", "poll"])
+def test_what_needs_a_slow_callback_does_not_pass_it(way):
+    ranks.run(pass_a_slow_callback, 2, way)
+
+
+def sum_in_one_workspace():
+    rank, workspace = start(), torch.empty(1)
+
+    def hook(_, bucket):
+        def count(done):
+            workspace.fill_(index)
+            time.sleep(1.5 if rank == index == 0 else 0)
+            dist.all_reduce(workspace)
+            assert workspace == 2 * index
+            return done.value()[0]
+
+        index = bucket.index()
+        return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(count)
+
+    model = model_with(hook, find_unused_parameters=True)
+    for _ in range(2):
+        backward(model)
+
+
+def test_callbacks_that_communicate_do_not_overlap_a_slow_one():
+    ranks.run(sum_in_one_workspace, 2)
+
+
+def wait_with_a_timeout(on_a_worker):
+    start()
+    signal.alarm(120)
+    may_end, has_ended = threading.Event(), threading.Event()
+
+    def give_up(work):
+        list(iter(work.get_future().done, True))
+        with pytest.raises(dist.DistBackendError, match="timeout of 0.2 s"):
+            work.wait(timedelta(seconds=0.2))
+        may_end.set()
+
+    def hook(_, bucket):
+        work = dist.all_reduce(bucket.buffer(), async_op=True)
+        work.get_future().then(lambda _: (may_end.wait(), time.sleep(0.5), has_ended.set()))
+        concurrent.futures.ThreadPoolExecutor().submit(give_up, work).result() if on_a_worker else give_up(work)
+        assert work.wait(timeout=timedelta(hours=1)) and has_ended.is_set()
+        return work.get_future().then(lambda done: done.value()[0])
+
+    backward(model_with(hook))
+
+
+@pytest.mark.parametrize("on_a_worker", [False, True])
+def test_a_wait_behind_a_hooks_callback_keeps_its_timeout(on_a_worker):
+    ranks.run(wait_with_a_timeout, 2, on_a_worker)
 
 
 def exchange_after_making_way(backend):

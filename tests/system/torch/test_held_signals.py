@@ -77,7 +77,8 @@ def wait_for_the_handler(checks_the_tensor):
         first = weights[0].item()
         tell("running")
         if checks_the_tensor:
-            work.wait()
+            hear("summed")
+            time.sleep(1)
             assert weights[-1] == first
 
     signal.signal(signal.SIGUSR1, save)
@@ -86,6 +87,7 @@ def wait_for_the_handler(checks_the_tensor):
         signal.raise_signal(signal.SIGUSR1)
     hear("running")
     work.wait() if rank == 0 else dist.all_reduce(weights)
+    tell("summed")
 
 
 def test_a_handler_runs_although_a_sum_waits_for_it():
@@ -129,6 +131,101 @@ def receive_during_a_handler(then):
 @pytest.mark.parametrize("then", ["waits", "waits within", "watches the tensor"])
 def test_a_posted_receive_leaves_its_tensor_alone_during_a_handler(then):
     ranks.run(receive_during_a_handler, 2, then)
+
+
+def receive_unasked_during_handlers(is_contiguous):
+    """Each way to keep a receive meets each way in which a handler may ask for its message."""
+    rank, _ = start()
+    signal.alarm(ranks.PATIENCE)
+
+    def follow():
+        has_run = threading.Event()
+        future.add_done_callback(lambda _: has_run.set())
+        has_run.wait()
+
+    ways = {
+        "not": None,
+        "by a call": lambda: dist.all_reduce(target, group=alone),
+        "by the work": lambda: work.wait(),
+        "by the future": lambda: torch.futures.wait_all([future]),
+        "by polling": lambda: list(iter(future.done, True)),
+        "by a callback": follow,
+    }
+
+    def save(*_):
+        before = grid.clone()
+        for _ in range(2):  # Rank 1 sends between these.
+            dist.barrier()
+        time.sleep(0.2)
+        assert grid.equal(before), (kept, way)
+        if ways[way]:
+            ways[way]()
+            assert target.min() == 1, (kept, way)
+
+    signal.signal(signal.SIGUSR1, save)
+    alone = dist.new_group([0])
+    for kept, count in {"nothing": 2, "the work": 3, "the future": len(ways)}.items():
+        for way in list(ways)[:count]:
+            if rank == 1:
+                dist.barrier()
+                dist.send(torch.ones(4), 0)
+                dist.barrier()
+                continue
+            grid = torch.zeros(4, 4)
+            work = dist.irecv(target := grid[0] if is_contiguous else grid[:, 0], 1)
+            future = work.get_future() if kept == "the future" else None
+            work = work if kept != "nothing" else None
+            signal.raise_signal(signal.SIGUSR1)
+            assert target.min() == 1 and grid.sum() == 4, (kept, way)
+            if future is not None:
+                torch._C.Future.wait.__wrapped__(future)  # It completes although the backend sees no wait.
+    dist.barrier()
+
+
+@pytest.mark.parametrize("is_contiguous", [False, True])
+def test_a_message_is_kept_out_during_a_handler_until_something_asks_for_it(is_contiguous):
+    ranks.run(receive_unasked_during_handlers, 2, is_contiguous)
+
+
+def receive_a_column_just_before_a_handler():
+    rank, _ = start()
+    grid, seen = torch.zeros(4, 4), []
+
+    def save(*_):
+        seen.append(grid.sum())
+        dist.barrier()
+        seen.append(grid.sum())
+
+    signal.signal(signal.SIGUSR1, save)
+    work = dist.irecv(grid[:, 0], 1) if rank == 0 else dist.isend(torch.ones(4), 0)
+    if rank == 1:
+        work.wait()
+        tell("sent")
+    hear("sent")
+    signal.raise_signal(signal.SIGUSR1)
+    assert seen[0] == seen[1] and work.wait() and grid.sum() == 4 * (rank == 0)
+
+
+def test_a_message_that_came_before_a_handler_is_not_written_during_it():
+    ranks.run(receive_a_column_just_before_a_handler, 2)
+
+
+def answer_a_request_during_a_handler():
+    rank, _ = start()
+    signal.alarm(120)
+    signal.signal(signal.SIGUSR1, lambda *_: (tell("running"), dist.barrier()))
+    if rank == 0:
+        dist.irecv(request := torch.zeros(1), 1).get_future().then(lambda _: dist.send(request + 1, 1))
+    else:
+        hear("running")
+        dist.send(answer := torch.ones(1), 0)
+        dist.recv(answer, 0)
+        assert answer == 2
+    signal.raise_signal(signal.SIGUSR1)
+
+
+def test_a_receives_callback_runs_during_a_handler_that_needs_it():
+    ranks.run(answer_a_request_during_a_handler, 2)
 
 
 def receive_in_order_across_handlers(asks_within):

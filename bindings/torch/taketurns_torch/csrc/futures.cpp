@@ -38,6 +38,12 @@ void await_together(const std::vector<Source>& sources) {
   }
 }
 
+void note_demand(const std::vector<Source>& sources) {
+  for (const Source& source : sources) {
+    if (const std::shared_ptr<Task> task = source.task.lock()) task->note_demand();
+  }
+}
+
 void await_source(const Source& source) {
   const pybind11::gil_scoped_release without_gil;
   const std::shared_ptr<Task> task = source.task.lock();
@@ -98,6 +104,7 @@ void bind_futures(pybind11::module_& module) {
     return python::apply(function, arguments);
   });
   module.def("call_noting_sources", call_noting_sources);
+  module.def("note_demand", note_demand, WithoutGil());
   module.def("wait_for_future", wait_for_future);
 }
 

@@ -14,6 +14,9 @@ SharedGroup::Tasks posted_receives();
 /// Keeps their messages out of the tensors of the main thread and of callbacks. Returns the receives for which it is
 /// too late, or too early.
 SharedGroup::Tasks begin_detours();
+/// If the receive is on a detour, and nothing follows its future, this keeps the action for whoever ends the detour,
+/// and returns true.
+bool put_off_during_detour(const Task& receive, std::function<void()> action);
 uint64_t detours_so_far();
 /// Ends the detours after the first so many. Each receive gets its tensor back, or else its message is awaited and
 /// copied there.

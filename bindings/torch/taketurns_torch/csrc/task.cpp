@@ -144,9 +144,13 @@ void Task::after_end(const void* queue, void (Task::*method)()) {
       std::ignore = new std::shared_ptr(std::move(*kept));
       return;
     }
-    Completer::run(queue, [method, task = std::move(*kept)] {
+    Completer::run(queue, [queue, method, task = std::move(*kept)] {
       while (!task->has_ended()) std::this_thread::yield();  // It counts as done once this notice has returned.
-      (*task.*method)();
+      const auto resume = [queue, method, task] {
+        task->write_back();
+        task->after_end(queue, method);
+      };
+      if (!task->is_receive() || !put_off_during_detour(*task, resume)) (*task.*method)();
     });
   });
 }
@@ -154,10 +158,20 @@ void Task::after_end(const void* queue, void (Task::*method)()) {
 void Task::settle() {
   if (is_collective()) {
     for (const auto& earlier : group_->unfinished(number_)) {
-      if (earlier->has_ended()) earlier->write_back();
+      if (earlier->has_ended()) earlier->write_back_after_detour();
     }
   }
   write_back();
+}
+
+bool Task::write_back_after_detour() {
+  if (is_receive() && put_off_during_detour(*this, [task = shared_from_this()] { task->write_back(); })) return true;
+  write_back();
+  return false;
+}
+
+void Task::note_demand() {
+  if (is_receive() && !group_->is_inherited() && has_ended()) write_back();
 }
 
 void Task::check_success() const {
@@ -236,7 +250,8 @@ void Task::complete_future() {
 std::shared_ptr<Task> Task::obstacle() const {
   if (is_from_callback_ || failure()) return nullptr;
   for (std::shared_ptr<Task>& task : group_->unfinished()) {
-    if (task->stamp_ < stamp_ && (task->is_collective() || task->has_ended())) return std::move(task);
+    if (task->stamp_ >= stamp_) continue;
+    if (task->is_collective() || (task->has_ended() && !task->write_back_after_detour())) return std::move(task);
   }
   return nullptr;
 }

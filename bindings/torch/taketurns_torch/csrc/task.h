@@ -60,6 +60,13 @@ class Task : public std::enable_shared_from_this<Task> {
   /// interpreter either, since it has further calls to make.
   bool needs_python() const { return needs_python_ || buffers_.derives_result(); }
   void note_python_callback() { needs_python_ = true; }
+  /// Whether its future has callbacks, or may have some that only C++ knows of. Those must run even during a handler.
+  bool has_followers() const { return needs_python_ || is_future_in_cpp_; }
+  void note_future_in_cpp() { is_future_in_cpp_ = true; }
+  /// Call it once the program has shown that it needs the future, which a detour may be holding back.
+  void note_demand();
+  /// For a task that has ended, and that nobody has asked for. Returns whether it has to wait for a detour's end.
+  bool write_back_after_detour();
   /// See SharedGroup::note_doubt().
   void keep_results_if_it_fails() { keeps_results_ = true; }
   /// Makes it stay alive, and finish, by itself.
@@ -99,6 +106,7 @@ class Task : public std::enable_shared_from_this<Task> {
   std::once_flag written_back_;
   std::atomic<bool> has_released_storages_ = false;
   std::atomic<bool> needs_python_ = false;
+  std::atomic<bool> is_future_in_cpp_ = false;
   std::atomic<bool> is_awaited_with_others_ = false;
   std::atomic<bool> keeps_results_ = false;
 
