@@ -10,7 +10,6 @@ These were all reported as hangs or needless failures. Each was examined on pape
 | Closing, for a callback that is running | The callback still uses the object, so a deadline would trade a hang for freed memory. |
 | A later collective, behind an endless chain of `on_done` | The chain is the program's own endless loop. Letting the call pass would pair it differently on each rank. One that stalls fails at the timeout. |
 | A send or receive that is polled rarely | That is how a program looks at a spare receive, which must never time out. |
-| A cycle of callbacks, behind one that never returns | Until that one returns, the cycle does not exist. A slow callback looks the same. |
 
 ## Failures
 

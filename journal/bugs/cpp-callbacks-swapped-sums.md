@@ -29,4 +29,14 @@ None that was measured.
 
 ## Tried and failed
 
-Dropped on paper: labelling every such collective, which fails a right program whenever one rank's future was done already. Holding later collectives until the callbacks have run would add waits in `backward()`.
+Holding each later collective until the callbacks of earlier futures have run was built as a prototype, and run on two ranks.
+
+| Program | Today | With the hold |
+| --- | --- | --- |
+| A callback sums 1, and a plain call sums 100. Only rank 0's future is done at the attachment. | Rank 1 gets 101, and then both fail. | 2 and 200 |
+| Rank 0 starts two sums whose callbacks do nothing, and then sends what rank 1 needs before its own. | It ends. | Both time out. |
+
+The second is DDP beside a pipeline, since DDP attaches from C++ to every bucket. At its second call, the rank that would hold sees the same in both programs: an unfinished future that C++ has asked for.
+The other rank sees only plain calls. So a rule that stops the first result must hold or fail that call, and does so in the right program too.
+
+Labelling every collective of a later callback was dropped on paper. It fails a right program whenever one rank's future was done already.

@@ -35,4 +35,4 @@ An exit takes 100 ms longer beside a thread that spins, and up to 10 s if that t
 ## Tried and failed
 
 Dropped on paper: putting every thread to sleep, which turns Gloo's abort into a hang, and finding Gloo's threads by name, which PyTorch 2.7 does not give them.
-A Gloo collective that is left running, and ends in the very moment of the exit, can still abort the process, as it can without this backend.
+A Gloo collective that is left running, and ends in the very moment of the exit, can still abort the process. That is PyTorch's own fault: 2.7 does it with this backend not loaded, if a sum of a NumPy array ends during a slow `__del__`.

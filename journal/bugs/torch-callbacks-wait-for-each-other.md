@@ -14,17 +14,16 @@ Both collectives had ended, so no timeout ran. A wait for callbacks had none of 
 
 ## Fix
 
-A callback that waits for another raises once no callback of the process has been active for the group's timeout, and the group fails.
-One is active unless it is in such a wait.
+A callback that has waited for another for the group's timeout raises, if that one waits for it in turn, through any others.
 
 ## Cost
 
-A callback that never returns hides a cycle among others. Waits outside callbacks, and for a program's own futures, have no limit.
+Waits outside callbacks, and for a program's own futures, have no limit.
 
 ## Test
 
 `test_callbacks_that_wait_for_each_other_fail_at_the_timeout` and `test_a_callback_may_wait_for_a_slow_one_beyond_the_timeout`
-in tests/system/torch/test_callbacks.py.
+in tests/system/torch, and `test_a_callback_that_does_not_return_hides_no_cycle_among_others`.
 
 ## Tried and failed
 

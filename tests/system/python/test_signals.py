@@ -155,6 +155,14 @@ def test_a_collective_that_is_interrupted_as_it_ends_fails_the_group(how):
         assert isinstance(first.error, taketurns.AbortedError)
 
 
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_group_outlasts_a_handler_that_raises_as_a_collective_ends():
+    first, second = open_pair()
+    with signal_then(functools.partial(second.barrier, wait=False)), pytest.raises(InterruptError):
+        first.barrier()
+    assert first.error is None
+
+
 @pytest.mark.parametrize("waits_for_a_send", [False, True])
 @pytest.mark.parametrize("call", ["all_reduce", "receive"])
 def test_a_handler_does_not_see_a_sum_that_is_under_way(call, waits_for_a_send):

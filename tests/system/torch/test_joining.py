@@ -226,6 +226,37 @@ def test_a_rank_that_restarts_too_late_to_join_is_named_as_restarted(tmp_path):
     ranks.run(restart_after_the_first_round, 3, str(tmp_path / "store"), ends_badly=[1, 2])
 
 
+def start_beside_a_leftover(path):
+    """Process 3 is rank 1 of an earlier start, and still waits in the store. Rank 2 comes last."""
+    store, process = dist.FileStore(path), int(os.environ["RANK"])
+    claim = Claims.claim
+    Claims.claim = lambda *arguments, **options: (claim(*arguments, **options), store.set(f"claim {process}", ""))
+    store.wait({1: ["claim 3"], 2: ["claim 1"]}.get(process, []))
+    time.sleep(5 * (process == 2))
+    rank = 1 if process == 3 else process
+    dist.init_process_group("taketurns", store=store, rank=rank, world_size=3, timeout=timedelta(seconds=30))
+    dist.barrier()
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_job_starts_although_a_process_of_an_earlier_start_still_waits(tmp_path):
+    ranks.run(start_beside_a_leftover, 4, str(tmp_path / "store"), ends_badly=[3])
+
+
+def join_despite_a_late_restart(path):
+    store, process = dist.FileStore(path), int(os.environ["RANK"])
+    if process == 1:
+        Keys.agree = lambda *_: (store.set("dead", ""), os._exit(1))
+    elif process == 2:
+        store.wait(["dead"])
+    dist.init_process_group("taketurns", store=store, rank=min(process, 1), world_size=2)
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_job_starts_although_a_rank_restarts_after_all_have_met(tmp_path):
+    ranks.run(join_despite_a_late_restart, 3, str(tmp_path / "store"), ends_badly=[1, 2])
+
+
 def start_again_on_one_store(path):
     store, rank = dist.FileStore(path), int(os.environ["RANK"])
     for _ in range(2):

@@ -150,10 +150,12 @@ def test_decorated_callbacks_and_those_of_different_futures_are_told_apart(way):
     ranks.run(attach_differently, 2, way)
 
 
-def wait_for_each_other(by_future):
-    rank, group = start(), ranks.world_with_timeout(3)
+def wait_for_each_other(by_future, beside_an_endless_one=False):
+    rank, group, is_over = start(), ranks.world_with_timeout(3), threading.Event()
     if rank == 1:
         hear("attached")
+    if beside_an_endless_one:
+        summed(0, group).then(lambda _: rank == 1 or is_over.wait())
     works = [dist.all_reduce(torch.ones(1), group=group, async_op=True) for _ in range(2)]
     signal.alarm(12)
     if rank == 1:
@@ -164,12 +166,17 @@ def wait_for_each_other(by_future):
     tell("attached")
     with pytest.raises(RuntimeError):
         torch.futures.wait_all(derived)
+    is_over.set()
     tell("over")
 
 
 @pytest.mark.parametrize("by_future", [False, True])
 def test_callbacks_that_wait_for_each_other_fail_at_the_timeout(by_future):
     ranks.run(wait_for_each_other, 2, by_future)
+
+
+def test_a_callback_that_does_not_return_hides_no_cycle_among_others():
+    ranks.run(wait_for_each_other, 2, False, True)
 
 
 def race_from_a_gloo_future():

@@ -264,6 +264,20 @@ def test_an_invalid_change_ends_no_collectives_beside_a_listener():
     ranks.run(ask_for_invalid_changes, 2)
 
 
+def make_a_group_with_a_listener():
+    if start() == 0:
+        dist.irecv(torch.ones(1), 1).get_future().then(lambda _: None)
+    else:
+        with pytest.raises(RuntimeError, match="rank 0 is waiting to shrink or grow"):
+            dist.new_group(timeout=4 * SOON)
+    assert elastic.shrink().size() == 2
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_change_ends_a_new_group_with_a_rank_that_listens():
+    ranks.run(make_a_group_with_a_listener, 2, TAKETURNS_SILENCE="1000s")
+
+
 def give_a_new_group_up(impatient):
     if (rank := start()) < 2:
         with pytest.raises(dist.DistStoreError, match="rank 2 did not join"):
