@@ -26,6 +26,14 @@ def forget_groups(successor: str) -> None:
     _detach_replaced_wrappers()
 
 
+def _instances_of(kind: type) -> list[Any]:
+    """gc.get_objects() would also hold the tuples that other threads are building, and those would then fail."""
+    kinds = [kind]
+    for each in kinds:
+        kinds += type.__subclasses__(each)
+    return [each for each in gc.get_referrers(*kinds) if issubclass(type(each), kind)]
+
+
 @functools.cache
 def _detach_replaced_wrappers() -> None:
     """A DistributedDataParallel that the program has dropped may live on in a cycle, and use its old group."""
@@ -35,9 +43,8 @@ def _detach_replaced_wrappers() -> None:
     @functools.wraps(original)
     def initialize(self: Any, module: Any, *arguments: Any, **options: Any) -> None:
         groups = torch.distributed.distributed_c10d._world.pg_map
-        for old in gc.get_objects():
-            is_of_module = issubclass(type(old), kind) and hasattr(old, "reducer") and old.module is module
-            if is_of_module and old.process_group not in groups:
+        for old in _instances_of(kind):
+            if hasattr(old, "reducer") and old.module is module and old.process_group not in groups:
                 old._remove_autograd_hooks()
         original(self, module, *arguments, **options)
 
@@ -46,9 +53,8 @@ def _detach_replaced_wrappers() -> None:
 
 def _forget_meshes() -> None:
     """A new mesh equals an old one of the same shape, so a cache would hand out the old one's groups."""
-    cache_type = type(functools.cache(print))
-    for cache in gc.get_objects():  # Some belong to closures or to other threads.
-        if type(cache) is cache_type and str(cache.__module__).startswith(_DTENSOR):
+    for cache in _instances_of(type(functools.cache(print))):  # Some belong to closures or to other threads.
+        if str(cache.__module__).startswith(_DTENSOR):
             cache.cache_clear()
     for owner, name in [
         (torch._C, "_clear_DTensor_sharding_propagator_cache"),

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 
@@ -384,3 +385,24 @@ def keep_the_old_wrapper():
 
 def test_a_wrapper_from_before_a_change_does_not_disturb_its_successor():
     ranks.run(keep_the_old_wrapper, 2)
+
+
+def build_tuples_during_a_change():
+    def build():
+        while not is_over.is_set():
+            tuple(time.sleep(0.001) for _ in range(2))
+
+    dist.init_process_group("taketurns")
+    is_over, layer = threading.Event(), torch.nn.Linear(1, 1)
+    sys.setswitchinterval(1e-4)
+    with ThreadPoolExecutor() as threads:
+        building = threads.submit(build)
+        for _ in range(3):
+            elastic.shrink()
+            torch.nn.parallel.DistributedDataParallel(layer)
+        is_over.set()
+    building.result()
+
+
+def test_a_change_leaves_other_threads_unfinished_tuples_alone():
+    ranks.run(build_tuples_during_a_change, 1)
