@@ -121,8 +121,9 @@ def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timed
             other.abort()
     c10d.destroy_process_group(group)
     successor = _register(backend, carrier.id, store, job_ranks)
-    survivors = sum(rank is not None for rank in generation(successor).previous_ranks)
-    _histories[successor] = last_call, was_out_of_reach or survivors < size
+    survivors = {rank for rank in generation(successor).previous_ranks if rank is not None}
+    _histories[successor] = last_call, was_out_of_reach or len(survivors) < size
+    gloo.release_from_the_lost(survivors)
     return successor
 
 

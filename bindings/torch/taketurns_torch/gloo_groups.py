@@ -21,6 +21,8 @@ from .rendezvous import Rendezvous
 
 _TIME_TO_RETURN = 30.0  # Seconds. A rank that the default group has lost may only have been paused.
 _TIME_TO_DELIVER = 2.0  # A call of Gloo's has ended once the kernel has its data.
+_GRACE_AFTER_FAULT = 2.0
+_POLL = 0.01
 _UNUSED_TAG = 2**31 - 1
 
 # Under TORCH_DISTRIBUTED_DEBUG=DETAIL, each of a group's collectives first waits in one of these.
@@ -34,6 +36,8 @@ class Connections:
         self._idle = [_checkers[group] for group in groups if group in _checkers]
         with_gloo = [group for group in groups if "cpu:gloo" in c10d._world.pg_backend_config.get(group, "")]
         self._idle_since: dict[Any, float | None] = dict.fromkeys(with_gloo)
+        self._ranks = {group: set(c10d._world.pg_group_ranks[group]) for group in with_gloo}
+        self._start = time.monotonic()
 
     def release(self, has_fault: bool) -> None:
         """Only a fault justifies cutting a call short."""
@@ -45,6 +49,15 @@ class Connections:
             if has_fault or (is_idle and now - (since or now) > _TIME_TO_DELIVER):
                 del self._idle_since[group]
                 _disconnect(group._get_backend(torch.device("cpu")))
+
+    def release_from_the_lost(self, survivors: set[int]) -> None:
+        """A change may be over before release() is due. A frozen rank would then hold calls for Gloo's timeout."""
+        for group in [group for group in self._idle_since if not self._ranks[group] <= survivors]:
+            while not extension.load().is_done_with_gloo(group.group_name):
+                if time.monotonic() - self._start > _GRACE_AFTER_FAULT:
+                    _disconnect(group._get_backend(torch.device("cpu")))
+                    break
+                time.sleep(_POLL)
 
 
 def _disconnect(backend: Any) -> None:

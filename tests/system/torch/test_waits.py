@@ -341,6 +341,22 @@ def test_after_a_fault_a_change_waits_for_no_subgroup(backend, fault):
     ranks.run(shrink_beside_a_busy_subgroup, 3, backend, fault, ends_badly=[2])
 
 
+def shrink_while_gloo_waits_for_the_lost_rank():
+    rank, gloo = start(), dist.new_group(backend="gloo", timeout=NEVER)
+    dist.barrier()
+    if rank == 2:
+        time.sleep(2 * LIMIT)
+    work = dist.all_reduce(torch.ones(1), group=gloo, async_op=True)
+    assert elastic.shrink([2]).size() == 2
+    with pytest.raises(RuntimeError):
+        work.wait()
+    dist.barrier()
+
+
+def test_a_quick_change_ends_gloos_calls_that_wait_for_a_lost_rank():
+    ranks.run(shrink_while_gloo_waits_for_the_lost_rank, 3, ends_badly=[2])
+
+
 def serve_without_a_worker(end, other_thread):
     """Rank 1 waits for rank 0's answer, which waits for rank 2's message."""
     rank, tensor = start(), torch.ones(1)
