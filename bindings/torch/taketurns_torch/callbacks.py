@@ -52,16 +52,19 @@ class _Origin:
 
 
 # The futures of this backend's works, and those that are derived from them or from a program's own futures.
-_origins: dict[weakref.ref[Any], _Origin] = {}
+# They go by their ids, since a subclass need not be hashable.
+_origins: dict[int, tuple[_Origin, weakref.ref[Any]]] = {}
 
 
 def _set_origin(future: Any, origin: _Origin) -> None:
     # A WeakKeyDictionary would drop the entry in Python code, where a signal handler's exception is ignored.
-    _origins[weakref.ref(future, _origins.pop)] = origin
+    _origins[id(future)] = origin, weakref.ref(future, functools.partial(_origins.pop, id(future)))
 
 
 def _origin_of(future: Any) -> _Origin | None:
-    return _origins.get(weakref.ref(future)) or (_Origin() if isinstance(future, torch.futures.Future) else None)
+    if entry := _origins.get(id(future)):
+        return entry[0]
+    return _Origin() if isinstance(future, torch.futures.Future) else None
 
 
 def _seen_done(origin: _Origin) -> _Origin:
@@ -212,7 +215,7 @@ def _noting_a_glance(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def done(future: Any) -> bool:
         if not (is_done := original(future)):
-            _note_demand(_origins.get(weakref.ref(future)))
+            _note_demand(_origin_of(future))
         elif ddp_hooks.current_sequence() and (origin := _origin_of(future)):
             _set_origin(future, _seen_done(origin))
         return bool(is_done)

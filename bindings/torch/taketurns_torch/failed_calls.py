@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import inspect
 from collections.abc import Callable
-from types import FunctionType
+from types import CellType, FunctionType
 from typing import Any
 
 from torch.distributed import distributed_c10d as c10d
@@ -16,12 +17,28 @@ from .lookup import native_group
 _COLLECTIVES = ("all_gather", "all_reduce", "all_to_all", "barrier", "broadcast", "gather", "reduce", "scatter")
 
 
+def _module_of(function: Any) -> str:
+    """Where its code is, whatever functools.wraps says."""
+    return str(function.__globals__.get("__name__")) if type(function) is FunctionType else ""
+
+
+def _cell_with(name: str, decorated: Any) -> CellType | None:
+    """The variable through which it calls PyTorch's function of that name."""
+    for cell in decorated.__closure__ or () if type(decorated) is FunctionType else ():
+        with contextlib.suppress(ValueError):  # The cell is empty.
+            inner = inspect.unwrap(cell.cell_contents) if type(cell.cell_contents) is FunctionType else None
+            if inner and _module_of(inner) == c10d.__name__ and inner.__name__ == name:
+                return cell
+    return None
+
+
 def wrap_in_place(name: str, wrap: Callable[[Any], Callable[..., Any]]) -> None:
     """A program may have imported PyTorch's function already, so this replaces what its outermost decorator calls."""
-    decorated = getattr(c10d, name)
-    for cell in decorated.__closure__ or ():
-        if inspect.isfunction(cell.cell_contents):
+    exported = getattr(c10d, name)  # The program may have wrapped it too, as a tracer does.
+    for decorated in (inspect.unwrap(exported, stop=lambda each: _module_of(each).startswith("torch.")), exported):
+        if cell := _cell_with(name, decorated):
             cell.cell_contents = functools.wraps(cell.cell_contents)(wrap(cell.cell_contents))
+            return
 
 
 def _noting_failure(function: Callable[..., Any]) -> Callable[..., Any]:

@@ -351,3 +351,18 @@ def beat_on_a_side_group():
 
 def test_an_endless_chain_of_callbacks_in_another_group_holds_nothing_up_for_long():
     ranks.run(beat_on_a_side_group, 2)
+
+
+def use_an_unhashable_future():
+    class Result(torch.futures.Future):
+        __hash__ = None
+
+    start()
+    doubled = (result := Result()).then(lambda done: 2 * done.value())
+    assert not result.done()
+    result.set_result(1)
+    assert result.wait() == 1 and doubled.wait() == 2
+
+
+def test_a_subclass_of_future_need_not_be_hashable():
+    ranks.run(use_an_unhashable_future, 1)

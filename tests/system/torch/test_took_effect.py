@@ -1,6 +1,7 @@
 """last_call_took_effect answers for the program's own call, whichever of its operations fails."""
 
 import contextlib
+import functools
 import os
 import signal
 import threading
@@ -247,3 +248,30 @@ def abort_within_backward():
 
 def test_a_backward_pass_that_raised_is_not_said_to_have_given_its_gradients():
     ranks.run(abort_within_backward, 2)
+
+
+def trace_the_collectives(keeps_names):
+    c10d, seen, untraced = dist.distributed_c10d, [], dist.all_reduce
+
+    def traced(collective, note):
+        def call(*arguments, **options):
+            note(collective.__name__)
+            return collective(*arguments, **options)
+
+        return functools.wraps(collective)(call) if keeps_names else call
+
+    for name in ("all_reduce", "all_gather_object"):
+        setattr(c10d, name, traced(getattr(c10d, name), lambda called: seen.append(called)))
+    dist.init_process_group("taketurns")
+    c10d.all_gather_object(found := [None, None], "here")
+    c10d.all_reduce(total := torch.ones(1))
+    assert found == ["here"] * 2 and total == 2 and seen == ["all_gather_object", "all_reduce"]
+    with pytest.raises(TypeError):
+        (untraced if keeps_names else c10d.all_reduce)("no tensor")
+    elastic.shrink()
+    assert not elastic.generation().last_call_took_effect
+
+
+@pytest.mark.parametrize("keeps_names", [False, True])
+def test_a_program_may_have_wrapped_the_collectives(keeps_names):
+    ranks.run(trace_the_collectives, 2, keeps_names)
