@@ -16,14 +16,13 @@ There was a block for each host, so one host in the row of 14 held three where t
 
 An all-reduce has only as many blocks as the shorter rows divide, if that lowers the highest load. That changes the last bits of such sums.
 
-## Still open
-
-An all-gather's blocks are given (`Plans.OpenBugAnAllGather*`). Passing the spare ones through other hosts would add a hop, just where hops are dear, so it was not built.
+An all-gather's blocks are given, but it adds nothing up, so its rows are free. It takes up to two more or fewer where a NIC would send over a tenth more than its part.
+On 21 hosts, three rows of seven replace five rows, and the highest load falls from 1.2 to 1. Passing the spare blocks through other hosts would have added a hop, just where hops are dear.
 
 ## Cost
 
-On those numbers of hosts, sums of floating-point numbers can differ from release 0.4's in their last bits.
+On those numbers of hosts, sums of floating-point numbers can differ from release 0.4's in their last bits. All-gathers change on 17 numbers of hosts, from 17 to 73, and have as many peers as before. They were not timed.
 
 ## Test
 
-`Plans.SpreadADirectExchangeInUnequalRowsEvenly`.
+`Plans.SpreadADirectExchangeInUnequalRowsEvenly` and `Plans.SpreadAnAllGatherInUnequalRowsEvenly`.

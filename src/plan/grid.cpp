@@ -98,13 +98,9 @@ std::vector<Rows::Block> make_blocks(const Rows& rows, const Topology& topology,
 // The member of a row that holds the most blocks sends each of them to all the others.
 int GridShape::items_with_blocks() const {
   const Partition& level = nesting.front();
-  const int shortest = level.length_of(level.rows - 1);
-  const auto most_sent = [&](int64_t blocks) {
-    const auto in_row = [blocks](int64_t length) { return (length - 1) * divide_up(blocks, length); };
-    return std::max(in_row(shortest), in_row(level.longest()));
-  };
-  const int fewer = level.items - level.items % shortest;
-  return !has_owners && most_sent(fewer) * level.items < most_sent(level.items) * fewer ? fewer : level.items;
+  const int fewer = level.items - level.items % level.length_of(level.rows - 1);
+  const bool is_more_even = level.most_sent(fewer) * level.items < level.most_sent(level.items) * fewer;
+  return !has_owners && is_more_even ? fewer : level.items;
 }
 
 Grid::Grid(const Topology& topology, const GridShape& shape) {

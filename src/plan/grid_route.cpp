@@ -31,12 +31,26 @@ constexpr size_t kSegmentsForOverlap = 4;
 constexpr size_t kWindowInHost = 2;
 constexpr size_t kWindowBetweenHosts = 64;
 
+/// An all-gather has one block for each host, which some rows cannot deal evenly. With a row or two more or fewer, no NIC
+/// sends over a tenth more than its part.
+Nesting nest_for_gather(int hosts) {
+  Nesting usual = nest(hosts, kLongestRow);
+  if (usual.size() != 2) return usual;
+  for (const int more : {0, -1, 1, -2, 2}) {
+    const Partition level{hosts, usual.front().rows + more};
+    const int64_t sent = level.most_sent(hosts) + level.rows - 1;
+    if (std::max(level.rows, level.longest()) <= kLongestRow && 10 * sent <= 11 * (hosts - 1))
+      return {level, {level.rows, 1}};
+  }
+  return usual;
+}
+
 /// A ring leaves each rack once, so the first rows are as long as a ring can afford to be. The other levels then carry
 /// only a small part of the bytes.
-Nesting nest_hosts(int hosts, size_t size, const PathModel& path) {
+Nesting nest_hosts(int hosts, size_t size, const PathModel& path, bool is_gather) {
   const uint64_t longest_ring = size / (kRingMargin * path.bytes_per_hop());
   if (std::cmp_greater_equal(longest_ring, hosts)) return {{hosts, 1}};
-  if (longest_ring < kShortestRing) return nest(hosts, kLongestRow);
+  if (longest_ring < kShortestRing) return is_gather ? nest_for_gather(hosts) : nest(hosts, kLongestRow);
   const Partition rings{hosts, divide_up(hosts, static_cast<int>(longest_ring))};
   Nesting nesting = nest(rings.rows, kLongestRow);
   nesting.insert(nesting.begin(), rings);
@@ -77,8 +91,9 @@ GridRoute choose_route(const Plan& plan, const Topology& topology) {
   const size_t size = plan.call.size;
   const size_t per_host = topology.most_on_a_host();
   const PathModel& path = topology.measured_path();
+  const bool is_gather = plan.kernel == nullptr;
   GridRoute route{{.has_host_level = per_host > 1,
-                   .nesting = nest_hosts(hosts, size, plan.kernel != nullptr ? kNominalPath : path),
+                   .nesting = nest_hosts(hosts, size, is_gather ? path : kNominalPath, is_gather),
                    .has_owners = plan.call.kind != CallKind::all_reduce}};
   size_t bytes = size;
   for (const Partition& level : route.shape.nesting) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <vector>
 
 namespace taketurns::collective {
@@ -17,6 +18,11 @@ struct Partition {
   int longest() const { return length_of(0); }
   int row_of(int item) const {
     return item < first_of(items % rows) ? item / longest() : (item - items % rows) / (items / rows);
+  }
+  /// The most blocks that one item sends, if each row deals so many round its members, and they send them to each other.
+  int64_t most_sent(int64_t blocks) const {
+    const auto in_row = [blocks](int64_t length) { return (length - 1) * divide_up(blocks, length); };
+    return std::max(in_row(length_of(rows - 1)), in_row(longest()));
   }
   auto operator<=>(const Partition&) const = default;
 

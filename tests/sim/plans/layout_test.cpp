@@ -5,7 +5,6 @@
 #include "plans/checked_call.h"
 #include "plans/paper_group.h"
 #include "plans/random_shapes.h"
-#include "support/known_fault.h"
 
 namespace taketurns::collective {
 namespace {
@@ -187,10 +186,10 @@ TEST(Plans, SpreadADirectExchangeInUnequalRowsEvenly) {
   }
 }
 
-TEST(Plans, OpenBugAnAllGatherInUnequalRowsLoadsOneNicMore) {
+TEST(Plans, SpreadAnAllGatherInUnequalRowsEvenly) {
   constexpr size_t kBlock = 100'000;
   double worst = 0;
-  for (int hosts = 17; hosts < 60; ++hosts) {
+  for (int hosts = 17; hosts < 120; ++hosts) {
     std::vector<std::byte> data(hosts * kBlock);
     const std::vector<Output> blocks = split_evenly(Output(data), hosts);
     const PaperGroup group(even_placement(hosts, 1), {.round_trip_us = 4000, .megabits_per_second = 400'000},
@@ -201,8 +200,7 @@ TEST(Plans, OpenBugAnAllGatherInUnequalRowsLoadsOneNicMore) {
       worst = std::max(worst, static_cast<double>(bytes) / static_cast<double>(kBlock * (hosts - 1)));
     }
   }
-  EXPECT_LT(worst, 1.25);
-  expect_known_fault(worst > 1.15, std::to_string(worst) + " times its part");
+  EXPECT_LE(worst, 1.1);
 }
 
 TEST(Plans, SendNoMoreOutOfARackThanARingIfTheyAreLarge) {
