@@ -46,7 +46,8 @@ class CallOrder {
   struct Entry {
     Id id;
     Id outer;
-    std::optional<Call> call;  // A place has none, and stands behind the calls that it has received.
+    std::optional<Call> call;      // A place has none, and stands behind the calls that it has received.
+    uint64_t unplaced_before = 0;  // For a place: `unplaced_calls_` when the outermost one was kept.
   };
   using Entries = std::list<Entry>;
 
@@ -57,6 +58,7 @@ class CallOrder {
   std::function<void(Plan, Completion)> submit_;
   Entries entries_;  // The first is a place.
   std::map<Id, Entries::iterator> by_id_;
+  uint64_t unplaced_calls_ = 0;  // Those of callbacks that have no place.
   bool stopped_ = false;
 };
 

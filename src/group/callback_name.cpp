@@ -7,7 +7,6 @@
 #include "plan/hash.h"
 
 namespace taketurns::collective {
-namespace {
 
 /// A callback's position among the unfinished ones of its thread, and among those of its group on any thread.
 class Turn {
@@ -17,8 +16,9 @@ class Turn {
       : queues_(next != nullptr ? next->queues_ : std::array{own_queue(), group.callbacks}),
         census_(next != nullptr ? next->census_ : group.census),
         source_(next != nullptr ? next->source_ : group.source.load()),
-        is_counted_(may_call) {
-    std::list<const void*> nodes(queues_.size(), this);
+        is_counted_(may_call),
+        stems_from_notification_(next != nullptr ? next->stems_from_notification_ : !may_call) {
+    std::list<const Turn*> nodes(queues_.size(), this);
     if (is_counted_) {
       const std::lock_guard lock(census_->mutex);
       ++census_->unfinished[{thread(), source_}];
@@ -57,11 +57,16 @@ class Turn {
     return found;
   }
 
-  bool is_first() const {
-    return std::ranges::all_of(queues_, [this](const auto& queue) {
+  /// As the bits of a Caller. A notification that was overtaken may yet attach a callback that calls, but such a
+  /// callback is only ever first of all.
+  uint8_t orders() const {
+    uint8_t bits = Caller::kFirstOfAll | (stems_from_notification_ ? 0 : Caller::kFirst);
+    for (const auto& queue : queues_) {
       const std::lock_guard lock(queue->mutex);
-      return queue->turns.front() == this;
-    });
+      for (auto earlier = queue->turns.begin(); *earlier != this && bits != 0; ++earlier)
+        bits &= (*earlier)->stems_from_notification_ ? Caller::kFirst : 0;
+    }
+    return bits;
   }
 
  private:
@@ -74,11 +79,14 @@ class Turn {
   }
 
   std::array<std::shared_ptr<CallbackQueue>, 2> queues_;
-  std::array<std::list<const void*>::iterator, 2> entries_;
+  std::array<std::list<const Turn*>::iterator, 2> entries_;
   std::shared_ptr<CallbackCensus> census_;
   CallbackSource source_;
   bool is_counted_;
+  bool stems_from_notification_;
 };
+
+namespace {
 
 struct Name {
   uint64_t value;
@@ -108,9 +116,11 @@ bool has_ended(const std::shared_ptr<GroupState>& group) {
 }
 
 /// Ranks may be in groups of different names, such as one for each host, so a thread numbers groups by their first
-/// callbacks. One that has ended frees its number, since a newcomer never knew it.
-size_t number_of(const std::shared_ptr<GroupState>& group) {
-  thread_local std::vector<std::weak_ptr<GroupState>> groups;
+/// callbacks. One that has ended frees its number, since a newcomer never knew it. Notifications are numbered apart,
+/// since only some ranks may have them.
+size_t number_of(const std::shared_ptr<GroupState>& group, bool may_call) {
+  thread_local std::array<std::vector<std::weak_ptr<GroupState>>, 2> lists;
+  auto& groups = lists[may_call ? 1 : 0];
   const auto locked = [](const std::weak_ptr<GroupState>& each) { return each.lock(); };
   auto entry = std::ranges::find(groups, group, locked);
   if (entry == groups.end()) entry = std::ranges::find_if(groups, has_ended, locked);
@@ -126,7 +136,7 @@ Name next_name(const std::shared_ptr<GroupState>& group, CallbackKind kind) {
   const bool may_call = kind != CallbackKind::notification;
   if (Running::current == nullptr) {
     const uint64_t value = extend_hash(0, kind, group->chains_begun[static_cast<size_t>(kind)]++);
-    return {value, value, group.get(), number_of(group), keeper, may_call};
+    return {value, value, group.get(), number_of(group, may_call), keeper, may_call};
   }
   Name& parent = Running::current->name;
   Name name = parent;
@@ -166,10 +176,9 @@ void sign_with_callback(Plan& plan, const GroupState& group) {
   if (Running::current == nullptr || !Running::current->name.may_call || !group.home.is_current()) return;
   const Name& name = Running::current->name;
   const Turn& turn = *Running::current->turn;
-  const bool is_in_order = name.ordered_by == &group || turn.is_first();
   plan.rivals = turn.rivals(group);
   plan.call.source = turn.source();
-  plan.call.caller = is_in_order ? Caller::ordered_callback : Caller::callback;
+  plan.call.caller.bits = Caller::kCallback | (name.ordered_by == &group ? Caller::kPlaced : 0) | turn.orders();
   plan.call.callback = extend_hash(name.value, name.source == &group ? 0 : name.source_number + 1);
 }
 

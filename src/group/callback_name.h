@@ -1,9 +1,9 @@
 // How ranks check that the same callback has started a collective on each.
 //
 // Callbacks run in another order on each rank, so all depends on the order in which they were attached. One that a
-// callback attaches counts as coming just before the rest of that callback. Two ranks' calls agree if neither callback
-// has overtaken an earlier one, or else if both have the same name. Callbacks that share neither a thread nor a
-// group have no order, so a call is also refused if the peer's comes from the group of such a rival.
+// callback attaches counts as coming just before the rest of that callback. Two ranks' calls agree if both callbacks
+// have places, if neither has overtaken an earlier one, or else if both have the same name. Callbacks that share
+// neither a thread nor a group have no order, so a call is also refused if the peer's comes from such a rival's group.
 #pragma once
 
 #include <functional>
@@ -18,6 +18,7 @@
 namespace taketurns::collective {
 
 struct GroupState;
+class Turn;
 
 enum class CallbackKind : uint8_t { of_collective, of_message, notification };
 inline constexpr size_t kCallbackKinds = 3;
@@ -26,7 +27,7 @@ inline constexpr size_t kCallbackKinds = 3;
 struct CallbackQueue {
   HomeProcess home;
   std::mutex mutex;
-  std::list<const void*> turns;
+  std::list<const Turn*> turns;
 };
 
 /// How many callbacks of an endpoint's groups have not finished, by their thread's queue and their source. Mere

@@ -20,8 +20,7 @@ bool have_one_caller(const Signature& own, const Signature& other, std::span<con
            (rival.group == other.source.group && own.source.group != rival.group);
   };
   if (std::ranges::any_of(rivals, fits_better)) return false;
-  return own.callback == other.callback ||
-         (own.caller == Caller::ordered_callback && other.caller == Caller::ordered_callback);
+  return own.callback == other.callback || own.caller.is_in_order_with(other.caller);
 }
 
 }  // namespace
@@ -59,7 +58,7 @@ std::string describe_mismatch(const Signature& own, const Signature& other, cons
   const std::string call = describe(own);
   if (call != describe(other)) return fmt::format("{} called {}, but {} called {}", self, call, peer, describe(other));
   constexpr std::string_view kRule = "The ranks must make each call in the same place, and in the same order";
-  if (const bool is_own = own.caller != Caller::program; is_own == (other.caller == Caller::program)) {
+  if (const bool is_own = own.caller.is_callback(); is_own != other.caller.is_callback()) {
     return fmt::format("{} called {} in a callback, but {} did not. {}", is_own ? self : peer, call,
                        is_own ? peer : self, kRule);
   }

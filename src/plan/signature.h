@@ -21,11 +21,19 @@ enum class CallKind : uint8_t {
   all_to_all
 };
 
-/// What has started a call.
-enum class Caller : uint8_t {
-  program,
-  ordered_callback,  // It has a place, or has overtaken no other, so its calls are in the program's order.
-  callback,
+/// What has started a call, as a set of bits. The last three each name an order that the call is known to be in. Calls
+/// that are in the same one need not come from callbacks of the same name.
+struct Caller {
+  static constexpr uint8_t kCallback = 1;
+  static constexpr uint8_t kPlaced = 2;      // The group has kept a place for it.
+  static constexpr uint8_t kFirst = 4;       // It has overtaken no on_done(), and does not stem from a notification.
+  static constexpr uint8_t kFirstOfAll = 8;  // It has overtaken no callback of any kind.
+
+  bool is_callback() const { return (bits & kCallback) != 0; }
+  bool is_in_order_with(Caller other) const { return (bits & other.bits & ~kCallback) != 0; }
+  void note_overtaking() { bits &= kCallback | kPlaced; }
+
+  uint8_t bits = 0;
 };
 
 /// The group to whose operation a callback was attached, as two hashes. Both are zero for a call of no callback.
@@ -55,7 +63,7 @@ struct Signature {
   CallbackSource source;
   ElementType element;  // Stated only by calls that do not reduce.
   Label label{};
-  Caller caller = Caller::program;
+  Caller caller;
 };
 static_assert(std::has_unique_object_representations_v<Signature>);
 

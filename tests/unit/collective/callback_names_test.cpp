@@ -161,6 +161,80 @@ TEST_F(CallbackNames, TellApartOtherGroupsOfAnyEndpoint) {
   expect_refusal([&](int rank, int index) { source(1 - rank, index).send({}, rank); });
 }
 
+/// Each rank attaches a callback to a receive, and then one that has a place. Only rank 1 has its message by then.
+class PlacedCallbackAndAnEarlierOne : public CallbackNames, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(EarlierOneRunsFirst, PlacedCallbackAndAnEarlierOne, testing::Bool());
+
+// If the earlier one does run first on rank 0, its call still comes behind the place.
+TEST_P(PlacedCallbackAndAnEarlierOne, AreToldApart) {
+  const Operation late = group(0).receive({}, 1);
+  std::jthread([&] {
+    late.on_done(sums[0][0].in(group(0)));
+    group(0).barrier().on_done(sums[0][1].in(group(0)));
+  }).join();
+  if (GetParam()) {
+    group(1).send({}, 0).wait();
+    late.wait();
+  }
+  group(0).send({}, 1);
+  const Operation early = group(1).receive({}, 0);
+  early.wait();
+  const Operation barrier = group(1).barrier();
+  early.on_done(sums[1][0].in(group(1)));
+  barrier.on_done(sums[1][1].in(group(1)));
+  EXPECT_THAT([&] { sums[0][1].result(); }, throws_error(ErrorCode::incompatible, "different callbacks"));
+  EXPECT_THAT([&] { sums[1][0].result(); }, throws_error(ErrorCode::incompatible, "different callbacks"));
+}
+
+TEST_F(CallbackNames, DoNotMatterIfTheLastOfAReceiveAndACollectiveStartsTheSum) {
+  std::array left{2, 2};
+  const auto arrive = [&](int rank) {
+    return [&, rank] {
+      if (--left[rank] == 0) sums[rank][0].in(group(rank))();
+    };
+  };
+  const std::array receives{group(0).receive({}, 1), group(1).receive({}, 0)};
+  std::array<std::optional<Operation>, 2> barriers;
+  const auto begin = [&](int rank) {
+    receives[rank].on_done(arrive(rank));
+    barriers[rank].emplace(group(rank).barrier()).on_done(arrive(rank));
+  };
+  std::jthread(begin, 0).join();
+  group(1).send({}, 0);
+  receives[0].wait();
+  std::jthread(begin, 1).join();
+  barriers[1]->wait();
+  group(0).send({}, 1);
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
+}
+
+TEST_F(CallbackNames, AgreeBesideOneRanksNotificationInAnotherGroup) {
+  in_own_threads([&](int rank) {
+    if (rank == 0) group(0).receive({}, 1).notify([] {});
+    others[rank]->receive({}, 1 - rank).on_done([] {});  // It is overtaken, so the names count.
+    others[rank]->barrier().on_done(sums[rank][0].in(group(rank)));
+  });
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
+}
+
+TEST_F(CallbackNames, DoNotMatterThoughANotificationIsOvertaken) {
+  in_own_threads([&](int rank) {
+    group(rank).receive({}, 1 - rank, 1).notify([] {});
+    (rank == 0 ? group(0).send({}, 1) : others[1]->receive({}, 0)).on_done(sums[rank][0].in(group(rank)));
+    rank == 0 ? others[0]->send({}, 1) : group(1).receive({}, 0);
+  });
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][0].result(), 2);
+}
+
+TEST_F(CallbackNames, TellOneThatANotificationHasAttachedFromALaterOne) {
+  in_own_threads([&](int rank) {
+    const Operation receive = group(rank).receive({}, 1 - rank, 0);
+    receive.notify([receive, sum = sums[rank][0].in(group(rank))] { receive.on_done(sum); });
+    group(rank).receive({}, 1 - rank, 1).on_done(sums[rank][1].in(group(rank)));
+  });
+  expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
+}
+
 TEST_F(CallbackNames, AgreeWhetherOrNotTheOperationWasDone) {
   const Operation receive = group(0).receive({}, 1);
   receive.on_done(sums[0][0].in(group(0)));
