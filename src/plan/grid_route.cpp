@@ -31,8 +31,8 @@ constexpr size_t kSegmentsForOverlap = 4;
 constexpr size_t kWindowInHost = 2;
 constexpr size_t kWindowBetweenHosts = 64;
 
-/// An all-gather has one block for each host, which some rows cannot deal evenly. With a row or two more or fewer, no NIC
-/// sends over a tenth more than its part.
+/// An all-gather has one block for each host, which some rows cannot deal evenly. With a row or two more or fewer, no
+/// NIC sends over a tenth more than its part.
 Nesting nest_for_gather(int hosts) {
   Nesting usual = nest(hosts, kLongestRow);
   if (usual.size() != 2) return usual;

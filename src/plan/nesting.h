@@ -19,7 +19,7 @@ struct Partition {
   int row_of(int item) const {
     return item < first_of(items % rows) ? item / longest() : (item - items % rows) / (items / rows);
   }
-  /// The most blocks that one item sends, if each row deals so many round its members, and they send them to each other.
+  /// The most blocks that one item sends, if each row deals so many round its members, who then exchange them.
   int64_t most_sent(int64_t blocks) const {
     const auto in_row = [blocks](int64_t length) { return (length - 1) * divide_up(blocks, length); };
     return std::max(in_row(length_of(rows - 1)), in_row(longest()));
