@@ -5,19 +5,6 @@
 #include <utility>
 
 namespace taketurns {
-namespace {
-
-// This is more than Params::lead_penalty, since flows on their floors stay within a few percent of each other.
-constexpr double kFloorsLeadPenalty = 25;
-// A lead that grows to this, although the floor is down to that part, is over a flow that this one does not hold up.
-constexpr double kUnrelatedLead = 0.1;
-constexpr double kLeastPartOfFloor = 0.2;
-// A flow of the same burst gains from the room that is made for it, so it keeps at least this part of the pace.
-constexpr double kUnrelatedPace = 0.25;
-// Bursts that only open together lose less.
-constexpr double kLossOfFullBuffer = 0.003;
-
-}  // namespace
 
 Bid::Bid(const FlowSetup& setup)
     : params_(setup.params), is_flat_(setup.policy == Policy::fair), burst_weight_(params_, setup.trunks()) {}
@@ -58,10 +45,10 @@ void Bid::follow_burst(const FlowSample& flow, const FlowGauge& gauge, Rate unit
   // A crowd's floors can fill a short buffer, and leave its weights no room to set an order. A flow that is ahead of
   // its job then gives way, which costs the job nothing.
   last_even_ = own <= burst.slowest ? own : std::min(last_even_, done);
-  const bool laggard_stands = done - last_even_ < kUnrelatedPace * (own - last_even_);
-  if (position.lead < kUnrelatedLead || !laggard_stands) {
-    const double penalty = kFloorsLeadPenalty * position.lead * std::min(1.0, loss / kLossOfFullBuffer);
-    floor_ *= std::max(std::exp(-penalty), kLeastPartOfFloor);
+  const bool laggard_stands = done - last_even_ < params_.unrelated_pace * (own - last_even_);
+  if (position.lead < params_.unrelated_lead || !laggard_stands) {
+    const double penalty = params_.floor_lead_penalty * position.lead * std::min(1.0, loss / params_.full_buffer_loss);
+    floor_ *= std::max(std::exp(-penalty), params_.least_floor);
   }
   excused_ += gauge.elapsed() * std::max(0.0, 1 - params_.crowd_weight * burst_weight_.path() * (unit / due));
 

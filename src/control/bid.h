@@ -32,8 +32,10 @@ class Bid {
   const bool is_flat_;
   BurstWeight burst_weight_;
   Opening opening_;
-  Seconds excused_{};     // The part of the burst's age that does not raise its floor.
-  double last_even_ = 0;  // The part of its burst that it had done when it last had no lead.
+  Seconds excused_{};  // The part of the burst's age that does not raise its floor.
+  // The part of its burst that it had done when it last had no lead. It never exceeds the laggard's part, so each
+  // burst's first sample resets it.
+  double last_even_ = 0;
   double weight_ = 1;
   double floor_ = 0;
 };

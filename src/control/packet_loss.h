@@ -5,7 +5,7 @@
 namespace taketurns {
 
 /// The part of its last few dozen packets that a flow has lost. A flow in a crowd sends too few in a round trip for a
-/// measure over time.
+/// measure over time, such as LossCut's.
 class PacketLoss {
  public:
   void on_lost() { part_ += (1 - part_) / kPackets; }
