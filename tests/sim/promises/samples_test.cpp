@@ -54,6 +54,7 @@ Scenario tcp_on_two_trunks(uint64_t seed) { return own_scenario("tcp-on-two-trun
 Scenario bad_cable(uint64_t seed) { return own_scenario("fast-job-on-a-bad-cable", seed); }
 Scenario early_queue(uint64_t seed) { return own_scenario("jobs-that-start-behind-a-queue", seed, true); }
 Scenario long_beside_short(uint64_t seed) { return own_scenario("long-bursts-beside-a-ring", seed, true); }
+Scenario longer_route(uint64_t seed) { return own_scenario("slightly-longer-route", seed, true); }
 Scenario fast_nics_beside_tcp(uint64_t seed) { return own_scenario("fast-nics-beside-tcp", seed); }
 
 // The audit excuses all bursts on a link that loses this much.
@@ -79,6 +80,7 @@ std::vector<Sample> samples() {
       {"loaded-chain", loaded_chain, 8},
       {"long-bursts-beside-a-ring", long_beside_short, 5},
       {"long-job-on-three-busy-trunks", busy_trunks, 5, 0.02},
+      {"slightly-longer-route", longer_route, 20, 0.05},
       tuned("cubic-on-a-shallow-buffer-starves-a-job", 0.3),
       tuned("default-settings-take-a-neighbours-share"),
       tuned("equal-jobs-never-take-turns-on-a-long-link"),

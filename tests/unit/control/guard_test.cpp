@@ -106,6 +106,25 @@ TEST_F(Guarded, GivesANewCrowdSeveralDrainsToFallInStepBehindAShortQueue) {
   EXPECT_THAT(play(50ms, short_queue), Contains(competing));
 }
 
+TEST_F(Guarded, GivesNoSuchTimeToAShortDelayThatIsNeverGone) {
+  const auto no_queue = [](Seconds) { return Seconds{}; };
+  constexpr Seconds kLonger = 4 * kLevel;
+  // A flow that has its share meanwhile does not count the drains that fail.
+  for (const Time end = now_ + 100ms; now_ < end; now_ += kStep) {
+    guard_.on_sample({.sent = now_ - to_duration(kLonger),
+                      .now = now_,
+                      .elapsed = kStep,
+                      .served = kStep,
+                      .queue = kLonger,
+                      .rest = rest_,
+                      .level = kLevel,
+                      .solo_time = kSoloTime,
+                      .measured = 1});
+  }
+  ASSERT_TRUE(guard_.suspicion().is_slight());
+  EXPECT_THAT(play(20ms, no_queue, kLonger), Contains(testing_route));
+}
+
 TEST_F(Guarded, DoesNotTakeTheOverflowsOfACrowdsStartForOtherTraffic) {
   const auto full_buffer = [this](Seconds) {
     guard_.on_lost(kStep, now_);
