@@ -237,8 +237,9 @@ class SendStream : public Stream {
   /// How much of the queued payload has yet to reach the receiving host.
   virtual Bytes unreceived() const { return {}; }
 
-  /// For a transfer that is split over several flows: while this stream is the last to have queued data in its flow,
-  /// that is split so. Throws Error(invalid_argument) unless both numbers are above 0 and at most 1.
+  /// For a transfer that is split over several flows: from the next message on, this stream's flow is split so, unless
+  /// another of its streams has data and bids more. Throws Error(invalid_argument) unless both numbers are above 0 and
+  /// at most 1.
   virtual void set_split(FlowSplit /*split*/) {}
   /// Says whether the application is waiting for an acknowledgement, and queues nothing meanwhile. If none can come
   /// until it has repeated more old messages, the stream then fails at its timeout, and does not just show as stalled.

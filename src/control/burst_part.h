@@ -10,7 +10,9 @@ struct BurstPart {
   Bytes delivered;
   Bytes backlog;
   uint64_t receiver = 0;  // The identity that the flow's session has reached. The flow sets this one.
-  FlowSplit split;        // That of the stream that last queued bulk data.
+  // The streams set these two: the split of the one that bids most, and its account while that counts a backlog.
+  FlowSplit split;
+  const void* bidder = nullptr;
 };
 
 }  // namespace taketurns

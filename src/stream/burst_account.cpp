@@ -24,8 +24,21 @@ void BurstAccount::update(const Reading& reading, Time now) {
     backlog_ = reading.backlog;
     const Bytes own = part_.backlog - of_other_streams;
     if (own > Bytes()) despite_exceptions([&] { tracker_.on_discarded(part_, own, now); });
+    bid();
     throw;
   }
+  bid();
+}
+
+// The streams of a flow share its rate, so the least part of one transfer must not set the pace of another. A stream
+// that its receiver holds back displaces none that can send.
+void BurstAccount::bid() {
+  if (part_.bidder == this) part_.bidder = nullptr;
+  const bool is_counted = counted() > Bytes();
+  const bool outbids = is_counted && split_.part * split_.bid > part_.split.part * part_.split.bid;
+  if (backlog_ == Bytes() || (part_.bidder != nullptr && !outbids)) return;
+  part_.split = split_;
+  part_.bidder = is_counted ? this : nullptr;
 }
 
 void BurstAccount::follow(const Reading& reading, Time now) {

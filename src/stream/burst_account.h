@@ -17,6 +17,8 @@ class BurstAccount {
 
   BurstAccount(SharedBursts& tracker, BurstPart& part) : tracker_(tracker), part_(part) {}
 
+  /// The stream's backlog bids by the split with which its last message was queued.
+  void on_queued(FlowSplit split) { split_ = split; }
   /// Call this after each change to the stream, and periodically while it is blocked.
   void update(const Reading& reading, Time now);
   /// The part of the backlog that the tracker counts at the moment.
@@ -30,11 +32,13 @@ class BurstAccount {
   };
 
   void follow(const Reading& reading, Time now);
+  void bid();
   void report(Bytes acknowledged, Bytes change, Time now);
 
   SharedBursts& tracker_;
   BurstPart& part_;
   State state_ = State::active;
+  FlowSplit split_;
   Bytes backlog_;
   Time backlogged_since_;
   Duration blocked_for_{};  // The total time blocked since `backlogged_since_`.

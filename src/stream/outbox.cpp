@@ -95,7 +95,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
   if (queue_.unreceived() == Bytes()) flow_.connect_soon();
   if (!queue_.has_unsent()) note_progress();
   last_queued_at_ = context_.clock.awake();
-  if (!urgent()) flow_.burst_part().split = split_;
+  burst_.on_queued(split_);
   waits_.on_queued();
   if (handed_over() >= queue_.end().messages) unread_since_ = context_.clock.awake();
   if (heartbeat_slack_ > Duration{} || !has_answer()) request_timer_.set_by(context_.clock.now() + kHeartbeat);

@@ -64,6 +64,56 @@ TEST_F(Bursts, IncludeTheWaitForALateReceiver) {
   EXPECT_NEAR(to_seconds(bursts().last_time), 2.01, 0.01);
 }
 
+class Splits : public testing::Test, protected TwoMachines {
+ protected:
+  Splits() {
+    a.policy = Policy::fair;
+    a.restart();
+  }
+
+  SendStream& queue(const std::string& name, size_t size, FlowSplit split) {
+    SendStream& stream = a.open_sender(b, {}, name);
+    stream.set_split(split);
+    stream.send({std::span(data_).first(size)});
+    return stream;
+  }
+  double weight_after(Duration time) {
+    bed.run_for(time);
+    return a.transport->statistics().flows.at(0).weight;
+  }
+
+  const std::vector<std::byte> data_ = random_bytes(10'000'000);
+};
+
+TEST_F(Splits, ASmallPartDoesNotLowerTheBidOfAnotherStreamToThatPeer) {
+  b.open_sink({}, "whole");
+  b.open_sink({}, "part");
+  const SendStream& whole = queue("whole", data_.size(), {});
+  const double alone = weight_after(5ms);
+  const SendStream& part = queue("part", 1'000'000, {.part = 0.001});
+  while (whole.unreceived() > Bytes(1'000'000)) ASSERT_GT(weight_after(100us), alone / 2);
+  EXPECT_EQ(part.unreceived(), Bytes());
+}
+
+TEST_F(Splits, APartHasItsOwnBidAgainOnceTheOtherStreamHasDrained) {
+  b.open_sink({}, "whole");
+  b.open_sink({}, "part");
+  queue("part", data_.size(), {.part = 0.1});
+  const double alone = weight_after(5ms);
+  const SendStream& whole = queue("whole", 1'000'000, {});
+  EXPECT_GT(weight_after(5ms), 5 * alone);
+  bed.run_until([&] { return whole.unreceived() == Bytes(); });
+  EXPECT_LT(weight_after(2ms), 2 * alone);
+}
+
+TEST_F(Splits, AStreamWhoseReceiverIsAbsentBuysNoBid) {
+  b.open_sink({}, "part");
+  queue("whole", data_.size(), {});
+  bed.run_for(3s);
+  queue("part", data_.size(), {.part = 0.1});
+  EXPECT_LT(weight_after(5ms), 0.2);
+}
+
 TEST(AnAbortedStream, BuysItsEndpointNoRate) {
   TwoMachines two;
   two.a.stated_rate = {};
