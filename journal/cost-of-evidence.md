@@ -58,3 +58,33 @@ After the later fixes to the law and to the calls' signatures, commits 9a5212b5 
 | Steady slowdown | 1.019 to 1.022 | 1.019 to 1.024 |
 | Bursts over the bound | 0 of 249 | 1 of 258 |
 | Packets dropped | 3,329 to 5,976 | 2,420 to 2,562 |
+
+## The release
+
+Commits 9a5212b5 and 01e1f9b0 ran by turns, three times each, on the idle machine. The rings had the seeds 801 to 803, and the files were on tmpfs.
+
+| Case | 0.4 | With the fixes |
+| --- | --- | --- |
+| Four rings at 10 Gbit/s, steady slowdown | 1.022 to 1.035 | 1.021 to 1.026 |
+| The same at 25 Gbit/s | 1.068 to 1.212 | 1.074 to 1.083 |
+| Their bursts over the bound | 0 of 475 | 0 of 488 |
+| Barrier | 0.156 to 0.172 ms | 0.158 to 0.188 ms |
+| All-reduce of 4 KB | 0.215 to 0.285 ms | 0.261 to 0.275 ms |
+| Passing 4 KB round a ring | 0.107 to 0.162 ms | 0.099 to 0.165 ms |
+| All-reduce of 4 MB | 6.47 to 6.94 ms | 6.18 to 6.62 ms |
+| A file of 3 KB | 180 to 181 ms | 29 to 31 ms |
+| A file of 1 GB | 776 to 854 ms | 706 to 730 ms |
+
+So the large sum is no longer slower. PyTorch ran likewise, on a build with the day's later fixes to the law. [The results](../docs/results.md#collectives) give the commands.
+
+| Four ranks, in ms | 0.4 | With the fixes |
+| --- | --- | --- |
+| A sum of 4 floats on one host | 0.124 to 0.159 | 0.114 to 0.121 |
+| The same between hosts | 0.327 to 0.388 | 0.303 to 0.354 |
+| A sum of 4 MB between hosts | 4.34 to 5.98 | 4.73 to 5.29 |
+| Any call of 4 KB over a round trip of 10 ms | 10.8 to 10.9 | 16.3 to 16.9 |
+| A sum of 4 MB over that | 37.6 to 37.9 | 47.5 to 51.3 |
+| An all-gather of 4 MB over that | 24.0 to 24.3 | 29.6 to 29.7 |
+| An all-to-all of 4 KB over 2 ms | 2.74 to 2.89 | 3.88 to 4.13 |
+
+**The one clear cost is on long paths.** Each call waits one crossing more for its acknowledgements, and the large sum two, probably for its signatures. Small all-to-alls, which were level with Gloo's, now take 1.3 to 1.5 times as long.
