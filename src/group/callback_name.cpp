@@ -18,7 +18,11 @@ class Turn {
         source_(next != nullptr ? next->source_ : group.source.load()),
         is_counted_(may_call),
         stems_from_notification_(next != nullptr ? next->stems_from_notification_ : !may_call) {
-    std::list<const Turn*> nodes(queues_.size(), this);
+    std::list<Turn*> nodes(queues_.size(), this);
+    if (next != nullptr) {
+      const std::lock_guard lock(next->mutex_);
+      overtaken_in_ = next->overtaken_in_;
+    }
     if (is_counted_) {
       const std::lock_guard lock(census_->mutex);
       ++census_->unfinished[{thread(), source_}];
@@ -57,16 +61,20 @@ class Turn {
     return found;
   }
 
-  /// As the bits of a Caller. A notification that was overtaken may yet attach a callback that calls, but such a
-  /// callback is only ever first of all.
-  uint8_t orders() const {
+  /// Notes a call of this group in the callbacks that it overtakes, and returns the bits of a Caller. A notification
+  /// that was overtaken may yet attach a callback that calls, but such a callback is only ever first of all.
+  uint8_t on_call(const GroupState& called) const {
     uint8_t bits = Caller::kFirstOfAll | (stems_from_notification_ ? 0 : Caller::kFirst);
     for (const auto& queue : queues_) {
       const std::lock_guard lock(queue->mutex);
-      for (auto earlier = queue->turns.begin(); *earlier != this && bits != 0; ++earlier)
+      for (auto earlier = queue->turns.begin(); *earlier != this; ++earlier) {
         bits &= (*earlier)->stems_from_notification_ ? Caller::kFirst : 0;
+        const std::lock_guard earliers_lock((*earlier)->mutex_);
+        (*earlier)->overtaken_in_.insert(called.callbacks);
+      }
     }
-    return bits;
+    const std::lock_guard lock(mutex_);
+    return bits | (overtaken_in_.contains(called.callbacks) ? Caller::kOvertaken : 0);
   }
 
  private:
@@ -79,11 +87,14 @@ class Turn {
   }
 
   std::array<std::shared_ptr<CallbackQueue>, 2> queues_;
-  std::array<std::list<const Turn*>::iterator, 2> entries_;
+  std::array<std::list<Turn*>::iterator, 2> entries_;
   std::shared_ptr<CallbackCensus> census_;
   CallbackSource source_;
   bool is_counted_;
   bool stems_from_notification_;
+  mutable std::mutex mutex_;
+  std::set<std::shared_ptr<CallbackQueue>>
+      overtaken_in_;  // These stand for their groups, whose addresses may be reused.
 };
 
 namespace {
@@ -178,7 +189,7 @@ void sign_with_callback(Plan& plan, const GroupState& group) {
   const Turn& turn = *Running::current->turn;
   plan.rivals = turn.rivals(group);
   plan.call.source = turn.source();
-  plan.call.caller.bits = Caller::kCallback | (name.ordered_by == &group ? Caller::kPlaced : 0) | turn.orders();
+  plan.call.caller.bits = Caller::kCallback | (name.ordered_by == &group ? Caller::kPlaced : 0) | turn.on_call(group);
   plan.call.callback = extend_hash(name.value, name.source == &group ? 0 : name.source_number + 1);
 }
 

@@ -27,7 +27,7 @@ inline constexpr size_t kCallbackKinds = 3;
 struct CallbackQueue {
   HomeProcess home;
   std::mutex mutex;
-  std::list<const Turn*> turns;
+  std::list<Turn*> turns;
 };
 
 /// How many callbacks of an endpoint's groups have not finished, by their thread's queue and their source. Mere

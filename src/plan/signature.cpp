@@ -19,7 +19,7 @@ bool have_one_caller(const Signature& own, const Signature& other, std::span<con
     return (rival.name == other.source.name && own.source.name != rival.name) ||
            (rival.group == other.source.group && own.source.group != rival.group);
   };
-  if (std::ranges::any_of(rivals, fits_better)) return false;
+  if (std::ranges::any_of(rivals, fits_better) || own.caller.has_swapped_with(other.caller)) return false;
   return own.callback == other.callback || own.caller.is_in_order_with(other.caller);
 }
 

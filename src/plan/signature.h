@@ -21,17 +21,23 @@ enum class CallKind : uint8_t {
   all_to_all
 };
 
-/// What has started a call, as a set of bits. The last three each name an order that the call is known to be in. Calls
-/// that are in the same one need not come from callbacks of the same name.
+/// What has started a call, as a set of bits. Those of `kOrders` each name an order that the call is known to be in.
+/// Calls that are in the same one need not come from callbacks of the same name.
 struct Caller {
   static constexpr uint8_t kCallback = 1;
   static constexpr uint8_t kPlaced = 2;      // The group has kept a place for it.
   static constexpr uint8_t kFirst = 4;       // It has overtaken no on_done(), and does not stem from a notification.
   static constexpr uint8_t kFirstOfAll = 8;  // It has overtaken no callback of any kind.
+  static constexpr uint8_t kOvertaken = 16;  // A later callback has called this group before it.
+  static constexpr uint8_t kOrders = kPlaced | kFirst | kFirstOfAll;
 
   bool is_callback() const { return (bits & kCallback) != 0; }
-  bool is_in_order_with(Caller other) const { return (bits & other.bits & ~kCallback) != 0; }
-  void note_overtaking() { bits &= kCallback | kPlaced; }
+  bool is_in_order_with(Caller other) const { return (bits & other.bits & kOrders) != 0; }
+  /// Whether the two ranks' callbacks have called in different orders, whatever their names.
+  bool has_swapped_with(Caller other) const {
+    return ((bits ^ other.bits) & kOvertaken) != 0 && (bits & other.bits & kPlaced) == 0;
+  }
+  void note_overtaking() { bits &= ~(kFirst | kFirstOfAll); }
 
   uint8_t bits = 0;
 };

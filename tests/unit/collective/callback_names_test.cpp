@@ -235,6 +235,54 @@ TEST_F(CallbackNames, TellOneThatANotificationHasAttachedFromALaterOne) {
   expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
 }
 
+/// Rank 0 has once attached a callback that started nothing. Both then attach two, and rank 1 runs the second first.
+class ShiftedCallbackNames : public CallbackNames, public testing::WithParamInterface<bool> {
+ protected:
+  /// The extra one has either shifted the count in one group, or swapped the numbers of two.
+  ShiftedCallbackNames() {
+    in_own_threads([&](int rank) {
+      const Operation first = GetParam()  ? source(rank, 1).barrier()
+                              : rank == 0 ? source(0, 1).send({}, 1)
+                                          : source(1, 1).receive({}, 0);
+      if (rank == 0) first.on_done([] {});
+      first.wait();
+      for (const int tag : {0, 1})
+        source(rank, tag).receive({}, 1 - rank, tag).on_done(sums[rank][tag].in(group(rank), tag == 0 ? 1 : 100));
+    });
+  }
+
+  Group& source(int rank, int index) {
+    if (!GetParam() || index == 0) return *others[rank];
+    return *second.groups[rank];
+  }
+  void release(int step) {
+    for (const int rank : {0, 1}) source(1 - rank, step ^ rank).send({}, rank, step ^ rank);
+    for (const int rank : {0, 1}) sums[rank][step ^ rank].await_start();
+  }
+
+  const LocalJob second{FlowTransport::udp, 2};
+};
+INSTANTIATE_TEST_SUITE_P(InTwoGroups, ShiftedCallbackNames, testing::Bool());
+
+TEST_P(ShiftedCallbackNames, FailTheSecondOfTwoSwappedSums) {
+  for (const int step : {0, 1}) release(step);
+  for (const int rank : {0, 1})
+    EXPECT_THAT([&] { sums[rank][1 - rank].result(); }, throws_error(ErrorCode::incompatible, "different callbacks"));
+}
+
+TEST_P(ShiftedCallbackNames, OpenBugLetTheFirstOfTwoSwappedSumsSucceed) {
+  release(0);
+  expect_known_fault(sums[0][0].succeeds(), "the first sum is wrong");
+}
+
+TEST_F(CallbackNames, AgreeIfEveryRankRunsTheSecondFirst) {
+  in_own_threads([&](int rank) { attach_to_receives(rank); });
+  for (const int tag : {1, 0}) {
+    for (const int rank : {0, 1}) group(1 - rank).send({}, rank, tag);
+    for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][tag].result(), 2);
+  }
+}
+
 TEST_F(CallbackNames, AgreeWhetherOrNotTheOperationWasDone) {
   const Operation receive = group(0).receive({}, 1);
   receive.on_done(sums[0][0].in(group(0)));

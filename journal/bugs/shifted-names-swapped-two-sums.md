@@ -1,0 +1,40 @@
+# Shifted names let two sums be swapped
+
+## Found by
+
+The tester of the core.
+
+## How it showed
+
+Rank 0 had once attached an empty `on_done`. Two later callbacks ran in different orders, and their sums were swapped with no error (`groups/one-more-callback-on-one-rank-swaps-two-later-sums`).
+One `notify` did the same through the numbers of groups (`groups/one-ranks-notify-renumbers-groups-and-swaps-two-sums`). Release 0.4 does both.
+
+## Cause
+
+A name counts the callbacks that were attached before it, so one rank's first had the name of another's second. The two that were left had then overtaken nothing, and agreed too.
+
+## Fix
+
+A call says whether a later callback has called the group before it, and the ranks must agree on that. It depends only on the order of the calls, and on no count.
+So the second of two swapped calls fails, whatever the names. Notifications [number their groups apart](listeners-notification-renumbered-the-groups.md), which fails the first call of that script.
+
+## Still open
+
+After an extra `on_done`, the first of the two calls can still succeed with a wrong result (`ShiftedCallbackNames.OpenBug*`).
+Until the second call it has a right twin: the ranks' counts are equal, the earlier callback starts nothing, and it has finished on only one of them.
+
+## Cost
+
+A call from a callback takes a lock for each unfinished callback that it overtakes. A program now fails if its ranks attach two callbacks in different orders, although they run in the same one. The guide already forbade that.
+
+## Test
+
+`ShiftedCallbackNames.FailTheSecondOfTwoSwappedSums`. `CallbackNames.AgreeIfEveryRankRunsTheSecondFirst` passed before too.
+
+## Tried and failed
+
+These were dropped on paper, as ways to fail the first call:
+
+- Never letting a callback that has overtaken another agree with one that has not. That fails the twin by chance, as when a send's callback frees its buffer.
+- Putting the operation's tag or the callback's type into the name. Ranks often differ in those on purpose, and swapped callbacks can be alike in both.
+- Holding the call until the overtaken callback has run. That one may wait for a message which is sent only after the sum.
