@@ -6,6 +6,7 @@ PyTorch's function again with those in place of the collectives.
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import functools
 import inspect
@@ -93,7 +94,21 @@ def _recording(function: FunctionType) -> Callable[..., Any]:
     return run
 
 
+def _holding_handlers(function: Callable[..., Any]) -> Callable[..., Any]:
+    """A handler's own message would come between the sizes and the bytes."""
+    signature = inspect.signature(function)
+
+    def run(*arguments: Any, **options: Any) -> Any:
+        group = signature.bind(*arguments, **options).arguments.get("group") or c10d.GroupMember.WORLD
+        with held_signals.hold() if native_group(group) is not None else contextlib.nullcontext():
+            return function(*arguments, **options)
+
+    return run
+
+
 @functools.cache
 def install() -> None:
+    for name in ("send_object_list", "recv_object_list"):
+        failed_calls.wrap_in_place(name, _holding_handlers)
     for name in _CALLS:
         failed_calls.wrap_in_place(name, lambda function: _recording(inspect.unwrap(function)))

@@ -269,6 +269,30 @@ def test_receives_keep_their_order_and_memory_across_handlers(asks_within):
     ranks.run(receive_in_order_across_handlers, 2, asks_within)
 
 
+def signal_a_message_of_objects(waiting_rank):
+    rank, _ = start()
+    objects, seen = ["batch" if rank == 0 else None], []
+
+    def exchange(*_):
+        (dist.recv if rank else dist.send)(state := torch.full([3], 7 - rank), 1 - rank)
+        seen.append(state.tolist())
+
+    signal.signal(signal.SIGUSR1, exchange)
+    if rank == waiting_rank:
+        once_blocked(lambda: (os.kill(os.getpid(), signal.SIGUSR1), tell("signalled")))
+    else:
+        hear("signalled")
+    (dist.recv_object_list if rank else dist.send_object_list)(objects, 1 - rank)
+    if rank != waiting_rank:
+        exchange()
+    assert objects == ["batch"] and seen == [[7] * 3]
+
+
+@pytest.mark.parametrize("waiting_rank", [0, 1])
+def test_a_handler_runs_after_both_halves_of_a_message_of_objects(waiting_rank):
+    ranks.run(signal_a_message_of_objects, 2, waiting_rank)
+
+
 def fork_from_a_thread_during_a_hold():
     start()
     signal.signal(signal.SIGUSR1, lambda *_: os._exit(7))
