@@ -104,10 +104,10 @@ def _run_hook(sequence: Sequence, comm_hook: _Hook, state: Any, bucket: Any) -> 
     _this_thread.polls.clear()
     _this_thread.is_after_a_barrier = False
     try:
-        sequence.running_hook = turns.RunningHook()
+        sequence.stretch = turns.Stretch(is_in_hook=True)
         return comm_hook(state, bucket)
     finally:
-        sequence.running_hook = None
+        sequence.stretch = turns.Stretch(is_in_hook=False)
         _of_running_hook.reset(token)
 
 
@@ -194,12 +194,13 @@ def _holding_handlers(original: Callable[..., Any]) -> Callable[..., Any]:
 
     @functools.wraps(original)
     def run_backward(*arguments: Any, **options: Any) -> Any:
+        last_outer_turn = turns.next_number() if _this_thread.nested_passes else 0  # An outer pass may catch the error.
         with held_signals.hold():
             try:
                 _this_thread.nested_passes += 1
                 return original(*arguments, **options)
             except BaseException:
-                turns.cancel_all()
+                turns.cancel_after(last_outer_turn)
                 raise
             finally:
                 _this_thread.nested_passes -= 1

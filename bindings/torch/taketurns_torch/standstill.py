@@ -28,7 +28,9 @@ def _is_in_pytorch(frame: FrameType) -> bool:
 class Standstill:
     """The thread that is to be watched makes it."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, only_in_threading: bool = False) -> None:
+        """With that flag, only a wait by that module counts, as for an event, a semaphore or a queue."""
+        self._only_in_threading = only_in_threading
         self._thread = threading.get_ident()
         self._clock = time.pthread_getcpuclockid(self._thread)
         self._cpu_time = time.thread_time()
@@ -37,7 +39,7 @@ class Standstill:
     def look(self, elapsed: float) -> Place | None:
         """Call it from another thread, every so many seconds. None means that it is in PyTorch, or has ended."""
         frame = sys._current_frames().get(self._thread)
-        if frame is None or _is_in_pytorch(frame):
+        if frame is None or _is_in_pytorch(frame) or (self._only_in_threading and _module_of(frame) != "threading"):
             return None
         earlier, self._cpu_time = self._cpu_time, time.clock_gettime(self._clock)
         self.seconds += elapsed * (_WEIGHT_OF_BUSY_TIME if self._cpu_time - earlier > elapsed / 4 else 1)

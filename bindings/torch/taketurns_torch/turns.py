@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import collections
 import functools
+import itertools
 import math
 import os
 import threading
@@ -22,11 +23,11 @@ _STALL = 3.0  # A hook that stands still for so long is taken to be waiting for 
 _CARE_IN_A_SHARED_GROUP = 10  # A wrong guess fails the job there, so it takes so many times as long.
 
 
-class RunningHook:
-    """One call of a hook, which may be waiting for a callback by a lock, a queue or a loop."""
+class Stretch:
+    """One call of a hook, or the time until the next. Its thread may be waiting for a callback by means of its own."""
 
-    def __init__(self) -> None:
-        self.standstill = Standstill()
+    def __init__(self, *, is_in_hook: bool) -> None:
+        self.standstill = Standstill(only_in_threading=not is_in_hook)  # The rest of the pass may well be slow.
         self.has_waited = False
         self.places: set[Place] = set()
 
@@ -36,6 +37,7 @@ class Turn:
 
     def __init__(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...], runner: Runner) -> None:
         self.action = action
+        self.number = next_number()
         self.runner = weakref.ref(runner)
         self.trainer = _this_thread.trainer
         self._works = works
@@ -65,6 +67,7 @@ class Turn:
 
 
 _unfinished: set[Turn] = set()
+next_number = itertools.count(1).__next__
 
 
 class _Trainer:
@@ -80,7 +83,7 @@ class Sequence:
 
     def __init__(self) -> None:
         self.turns: collections.deque[Turn] = collections.deque()  # Those that nobody has waited for.
-        self.running_hook: RunningHook | None = None
+        self.stretch: Stretch | None = None
         self._trainer = _Trainer()
         self._groups: frozenset[str] = frozenset()  # Those that the callbacks have used.
         self._own_groups: set[str] = set()  # Nothing else had used these, so nothing can race with them.
@@ -134,7 +137,7 @@ class Sequence:
             if behind_another > self._patience_with_other_models:  # Other ranks may end their passes in another order.
                 self._patience_with_other_models = 0.0
                 turn.may_communicate.set()
-            elif self._is_hook_waiting(step, group):
+            elif self._is_trainer_waiting(step, group):
                 turn.may_communicate.set()
         if turn.is_cancelled:
             raise RuntimeError("taketurns: backward() has raised, so its callbacks start no collectives")
@@ -148,17 +151,17 @@ class Sequence:
             return False
         return all(other is self or self._groups.isdisjoint(other._groups) for other in list(self._trainer.sequences))
 
-    def _is_hook_waiting(self, elapsed: float, group: str) -> bool:
-        if (hook := self.running_hook) is None:
+    def _is_trainer_waiting(self, elapsed: float, group: str) -> bool:
+        if (stretch := self.stretch) is None:
             return False
-        place = hook.standstill.look(elapsed)
-        if place and hook.standstill.seconds > _STALL / 2:
-            hook.places.add(place)
-        if hook.standstill.seconds >= _STALL * (1 if group in self._own_groups else _CARE_IN_A_SHARED_GROUP):
-            self._places_of_waits |= hook.places
-        elif hook.has_waited or place not in self._places_of_waits:  # It may only be slow to wake from the last wait.
+        place = stretch.standstill.look(elapsed)
+        if place and stretch.standstill.seconds > _STALL / 2:
+            stretch.places.add(place)
+        if stretch.standstill.seconds >= _STALL * (1 if group in self._own_groups else _CARE_IN_A_SHARED_GROUP):
+            self._places_of_waits |= stretch.places
+        elif stretch.has_waited or place not in self._places_of_waits:  # It may be slow to wake from the last wait.
             return False
-        hook.standstill.seconds, hook.has_waited = 0.0, True
+        stretch.standstill.seconds, stretch.has_waited = 0.0, True
         return True
 
 
@@ -208,12 +211,13 @@ def finish(is_needed: Callable[[Turn], bool], end: float = math.inf) -> bool:
     return all(sequence.finish(is_needed, end) for sequence in list(_this_thread.trainer.sequences))
 
 
-def cancel_all() -> None:
+def cancel_after(number: int) -> None:
     """For a backward pass that has raised. Its callbacks' collectives would race with the program's next ones."""
     for sequence in list(_this_thread.trainer.sequences):
         for turn in sequence.turns:
-            turn.is_cancelled |= not turn.may_communicate.is_set()
-            turn.may_communicate.set()
+            if turn.number > number:
+                turn.is_cancelled |= not turn.may_communicate.is_set()
+                turn.may_communicate.set()
 
 
 os.register_at_fork(after_in_child=_unfinished.clear)

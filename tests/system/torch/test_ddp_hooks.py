@@ -498,6 +498,13 @@ def clipping(group, then=lambda: None):
     return clip
 
 
+def summing_and_clipping(*arguments):
+    def hook(_, bucket):
+        return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(clipping(*arguments))
+
+    return hook
+
+
 def limit_the_buckets_in_flight(way):
     rank, room, works, futures = start(), threading.Semaphore(2 if way == "semaphore" else 100), [], []
     signal.alarm(ranks.PATIENCE)
@@ -591,6 +598,64 @@ def raise_between_buckets():
 
 def test_callbacks_run_although_the_backward_pass_has_raised():
     ranks.run(raise_between_buckets, 2)
+
+
+def catch_the_error_of_an_inner_pass():
+    start()
+
+    def probe(_):
+        used, unused = torch.ones(1, requires_grad=True), torch.ones(1, requires_grad=True)
+        with torch.enable_grad(), pytest.raises(RuntimeError, match="not have been used"):
+            torch.autograd.grad(used.sum(), [used, unused])
+
+    model = model_with(summing_and_clipping(None), find_unused_parameters=True)
+    model.module[0].weight.register_hook(probe)
+    backward(model)
+    check_gradients(model)
+
+
+def test_an_error_that_the_backward_pass_catches_cancels_no_callback():
+    ranks.run(catch_the_error_of_an_inner_pass, 2)
+
+
+def clip_in_many_steps():
+    start()
+    signal.alarm(ranks.PATIENCE // 2)
+    model = model_with(summing_and_clipping(None), find_unused_parameters=True)
+    model.module[2].weight.register_hook(lambda _: time.sleep(0.1 * dist.get_rank()))
+    for _ in range(10):
+        backward(model)
+        check_gradients(model)
+
+
+def test_callbacks_may_communicate_behind_the_debugging_wrapper():
+    ranks.run(clip_in_many_steps, 2, TORCH_DISTRIBUTED_DEBUG="DETAIL")
+
+
+def await_a_callback_between_hooks(polls):
+    start()
+    signal.alarm(20 if polls else 120)
+
+    def await_callback(_):
+        while polls and not has_run.is_set():
+            time.sleep(0.01)
+        has_run.wait()
+
+    model = model_with(summing_and_clipping(dist.new_group(), lambda: has_run.set()), find_unused_parameters=True)
+    model.module[0].weight.register_hook(await_callback)
+    for _ in range(2):
+        has_run = threading.Event()
+        backward(model)
+        check_gradients(model)
+
+
+def test_a_tensors_hook_may_wait_for_a_callback_by_an_event():
+    ranks.run(await_a_callback_between_hooks, 2, False)
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_tensors_hook_may_poll_for_a_callback():
+    ranks.run(await_a_callback_between_hooks, 2, True)
 
 
 def profile_powersgd():

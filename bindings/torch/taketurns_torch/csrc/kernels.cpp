@@ -68,9 +68,14 @@ void dispatch_and_note(const c10::OperatorHandle& operation, c10::DispatchKeySet
   for (const c10::IValue& argument : std::span(*stack).last(operation.schema().arguments().size())) {
     if (!group) group = as_cpu_group(argument);
   }
+  // Other devices, and the fake tensors of a compiler, do not reach the backend for CPUs.
+  const bool is_on_cpu = keys.highestBackendKey() == c10::BackendComponent::CPUBit;
   if (is_message(operation.schema()) || !group ||
-      group->getBackend(c10::DeviceType::CPU)->getBackendName() != "taketurns")
+      group->getBackend(c10::DeviceType::CPU)->getBackendName() != "taketurns") {
     before_a_collective({});
+  } else if (is_on_cpu) {
+    before_a_collective(group->getGroupName());  // PyTorch's debugging wrapper communicates before the backend does.
+  }
   const uint64_t calls_before = SharedGroup::calls_of_this_thread();
   try {
     constexpr c10::DispatchKeySet kLater(c10::DispatchKeySet::FULL_AFTER, c10::DispatchKey::BackendSelect);
@@ -81,9 +86,7 @@ void dispatch_and_note(const c10::OperatorHandle& operation, c10::DispatchKeySet
     }
     throw;
   }
-  // Other devices, and the fake tensors of a compiler, do not reach Gloo.
-  if (group && keys.highestBackendKey() == c10::BackendComponent::CPUBit)
-    note_if_gloos(*group, operation.schema(), *stack);
+  if (group && is_on_cpu) note_if_gloos(*group, operation.schema(), *stack);
 }
 
 // A library's kernels end with it, so it is never freed.
