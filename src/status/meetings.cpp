@@ -16,6 +16,7 @@ constexpr double kSlowed = 0.7;
 // Its top rate is the one that this part of its bytes stays below.
 constexpr double kTopQuantile = 0.9;
 constexpr int kMinOverlaps = 3;
+constexpr size_t kMinCuts = 3;
 // Jobs take turns if they lose less than this part of what equal shares would cost them at random times.
 constexpr double kTurnsCost = 0.5;
 // They also send this part of their bytes while ahead of the others. On an overloaded link, the cost alone says little.
@@ -35,6 +36,13 @@ struct Rhythm {
   double jitter = 0;
   double phase = 0;
   bool is_periodic = true;
+  std::vector<double> cuts;  // The middles of its latest pauses, which part one burst from the next.
+};
+
+/// What a job sends, counted over whole periods.
+struct Volume {
+  double per_burst = 0;
+  double per_second = 0;
 };
 
 /// A job's sending on a grid of times that all jobs share. It is known from `first` up to `end`.
@@ -48,6 +56,7 @@ struct Series {
   size_t end = 0;
   double top_rate = 0;
   Rhythm rhythm;
+  Volume volume;
 };
 
 size_t tick_at(double time) { return static_cast<size_t>(std::clamp((time + kWindow) / kTick, 0.0, double{kTicks})); }
@@ -57,8 +66,33 @@ Rhythm rhythm_of(const std::vector<Pause>& pauses) {
   std::vector<double> lengths(pauses.size());
   std::ranges::transform(pauses, lengths.begin(), &Pause::length);
   const double period = (pauses.back().end - pauses.front().end) / static_cast<double>(pauses.size() - 1);
-  return {period, (quantile(lengths, 0.75) - quantile(lengths, 0.25)) / kDeviationsBetweenQuartiles,
-          period + std::fmod(pauses.back().end, period)};
+  Rhythm rhythm{period, (quantile(lengths, 0.75) - quantile(lengths, 0.25)) / kDeviationsBetweenQuartiles,
+                period + std::fmod(pauses.back().end, period)};
+  for (size_t index = 0; index < pauses.size(); ++index) {
+    const double middle = (pauses[index].start + pauses[index].end) / 2;
+    if (middle > -kWindow || index + kMinCuts >= pauses.size()) rhythm.cuts.push_back(middle);
+  }
+  return rhythm;
+}
+
+/// Each rank's file covers a time of its own.
+Volume volume_of(const Job& job, const std::vector<double>& cuts) {
+  Volume volume;
+  for (const Rank& rank : job.ranks) {
+    if (rank.sending.empty()) continue;
+    const auto first = std::ranges::lower_bound(cuts, rank.sending.front().start);
+    const auto end = std::ranges::upper_bound(cuts, rank.sampled);
+    if (end - first < 2) continue;
+    const double from = *first, to = *std::prev(end);
+    double bytes = 0;
+    for (const Span& span : rank.sending) {
+      const double middle = (span.start + span.end) / 2;
+      if (middle >= from && middle < to) bytes += span.bytes;
+    }
+    volume.per_burst += bytes / static_cast<double>(end - first - 1);
+    volume.per_second += bytes / (to - from);
+  }
+  return volume;
 }
 
 // A rank that sends, waits for a straggler and sends again seems to have two bursts. The straggler has one.
@@ -110,6 +144,7 @@ Series series_of(const Job& job) {
   }
   series.top_rate = weighted_quantile(std::move(rates), kTopQuantile);
   series.rhythm = rhythm_of(job);
+  series.volume = volume_of(job, series.rhythm.cuts);
   return series;
 }
 
@@ -171,14 +206,17 @@ Traffic traffic_of(const Series& own, const std::vector<const Series*>& rivals) 
     is_shared ? add(exposed, 1 - tick.overlapped / tick.busy) : add(alone, 1);
   }
   if (all.bytes <= 0) return {};
-  const double window = static_cast<double>(end - own.first) * kTick;
+  // The ticks hold no whole number of periods, so this is the time in which the job sends their bytes on average.
+  const bool has_volume = own.volume.per_second > 0;
+  const double window =
+      has_volume ? std::max(all.bytes / own.volume.per_second, all.busy) : static_cast<double>(end - own.first) * kTick;
   const double rate =
       std::max(alone.bytes > 0.05 * all.bytes ? alone.bytes / alone.busy : own.top_rate, all.bytes / all.busy);
   return {.period = own.rhythm.period,
           .is_periodic = own.rhythm.is_periodic,
           .jitter = own.rhythm.jitter,
           .phase = own.rhythm.phase,
-          .burst_bytes = all.bytes * own.rhythm.period / window,
+          .burst_bytes = has_volume ? own.volume.per_burst : all.bytes * own.rhythm.period / window,
           .sending_part = all.busy / window,
           .shared_part = (all.busy - alone.busy) / window,
           .lost_part = std::max(exposed.busy - exposed.bytes / rate, 0.0) / window,

@@ -18,10 +18,14 @@ constexpr double kMinScaledBurst = 500e3;
 
 /// A TOML string with a name that a scenario accepts, and that no other job has.
 std::string scenario_name(std::string name, std::set<std::string>& taken) {
-  name = fmt::format("{:.40}", name);
+  constexpr size_t kMaxBytes = 48;
+  size_t size = std::min(name.size(), kMaxBytes);
+  while (size > 0 && (name[size] & 0xc0) == 0x80) --size;  // No character is cut in two.
+  name.resize(size);
   std::ranges::replace(name, '/', '_');
-  if (name.empty() || name.find_first_of("=+-@") == 0) name.insert(name.begin(), '_');
-  while (!taken.insert(name).second) name += '_';
+  if (name.empty() || name.find_first_of("=+-@.") == 0) name.insert(name.begin(), '_');
+  const std::string stem = name;
+  for (int copy = 2; !taken.insert(name).second; ++copy) name = fmt::format("{}_{}", stem, copy);
   return nlohmann::json(name).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 

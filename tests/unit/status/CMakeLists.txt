@@ -1,1 +1,1 @@
-taketurns_test(status taketurns_status)
+taketurns_test(status taketurns_status taketurns_scenario)

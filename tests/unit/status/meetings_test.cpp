@@ -3,6 +3,7 @@
 #include <map>
 
 #include "modelled_job.h"
+#include "scenario/scenario.h"
 
 namespace taketurns::status {
 namespace {
@@ -113,6 +114,34 @@ TEST(Traffic, AStragglerDoesNotSplitAnIterationInTwo) {
   const Traffic traffic = read(files).sharing.traffic.at(0);
   EXPECT_NEAR(traffic.period, 0.3, 0.001);
   EXPECT_NEAR(traffic.burst_bytes, 2e6, 4e4);
+}
+
+TEST(Traffic, ASlowJobsBurstIsRightAtEveryMoment) {
+  for (const Duration period : {12s, 20s, 35s}) {
+    for (Duration since = 1s; since < period; since += 1s) {
+      std::vector<Snapshot> files = ModelledJob{.size = 1, .history = 0s}.files();
+      for (Time start = kSampled - since - 3 * period; start < kSampled; start += period)
+        files[0].endpoints[0].sending.push_back({start, start + 500ms, 500ms, Bytes(400'000)});
+      const Traffic traffic = read(files).sharing.traffic.at(0);
+      EXPECT_NEAR(traffic.burst_bytes, 4e5, 4e3) << to_seconds(period) << " " << to_seconds(since);
+      EXPECT_NEAR(traffic.sending_part * to_seconds(period), 0.5, 0.01)
+          << to_seconds(period) << " " << to_seconds(since);
+    }
+  }
+}
+
+TEST(Traffic, ItsScenarioHasNamesThatAScenarioAccepts) {
+  std::string wide;
+  while (wide.size() < 100) wide += "\u5b66";
+  std::vector<std::string> names{".", "..", "a" + wide};
+  for (int namesake = 0; namesake < 40; ++namesake) names.push_back(wide + std::to_string(namesake));
+  std::vector<Snapshot> files;
+  for (const std::string& name : names) {
+    files.push_back(ModelledJob{.name = name, .size = 1, .history = 0s}.files()[0]);
+    for (Time start = kSampled - 2s; start < kSampled; start += 200ms)
+      files.back().endpoints[0].sending.push_back({start, start + 90ms, 90ms, Bytes(1'000'000)});
+  }
+  EXPECT_EQ(parse_scenario(to_scenario(read(files)), "jobs.toml").jobs.size(), names.size());
 }
 
 TEST(Traffic, TheTimeLineShowsBurstsThatAreShorterThanACell) {
