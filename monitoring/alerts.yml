@@ -7,11 +7,14 @@ groups:
         expr: taketurns_rank_running == 1 and time() - taketurns_rank_written_timestamp_seconds < 90
       - record: taketurns:waiting:rate2m
         expr: rate(taketurns_rank_waiting_seconds_total[2m]) and rate(taketurns_rank_collectives_total[2m]) > 0 and taketurns:live
+      # Beside ranks, a process without a number is a spare, a transfer or an excluded rank. Nobody waits for it.
+      - record: taketurns:member
+        expr: taketurns:live{rank!=""} or taketurns:live unless on (training_job, run) taketurns:live{rank!=""}
       # A process with both a group and the NCCL plugin has two sets of series. These two join them.
       - record: taketurns:current_wait
-        expr: max by (training_job, run, host, rank, pid) (taketurns_rank_current_wait_seconds and taketurns:live)
+        expr: max by (training_job, run, host, rank, pid) (taketurns_rank_current_wait_seconds and taketurns:member)
       - record: taketurns:inactive
-        expr: min by (training_job, run, host, rank, pid) (taketurns_rank_inactive_seconds and taketurns:live)
+        expr: min by (training_job, run, host, rank, pid) (taketurns_rank_inactive_seconds and taketurns:member)
       - record: taketurns:long_wait
         expr: taketurns_rank_awaiting_seconds > 15 and on (host, process) taketurns:live
       - alert: TaketurnsRankHung

@@ -90,6 +90,7 @@ Completion CallMeter::message(int peer, size_t size, Completion completion) {
     // A spare receive fails when its peer leaves at the job's end, and nobody need ask for its result.
     const bool is_needed = waited > Duration() || std::ranges::count(group_.dead, entry->peer) > 0;
     if (is_failure(error) && is_needed && group_.failed_peer < 0) group_.failed_peer = entry->peer;
+    if (is_failure(error) && error->code() != ErrorCode::deadline) note_missed(entry->peer);
     std::erase(listeners_, std::pair(entry->peer, entry->size));
     if (meter_->has_stepped_since(core_.now() - waited, Bytes(entry->size)) && listeners_.size() < kMaxMessageWaits)
       listeners_.emplace_back(entry->peer, entry->size);
@@ -116,6 +117,25 @@ void CallMeter::on_vanished(int rank, bool has_vanished) {
   if (!has_vanished) std::erase(group_.gone, job_rank(rank));
   if (has_vanished && before < 2) group_.gone.push_back(job_rank(rank));
   if (group_.gone.size() != before) meter_->on_death();
+}
+
+void CallMeter::on_departure(int rank) {
+  if (meter_ == nullptr) return;
+  on_vanished(rank, false);
+  departed_.insert(job_rank(rank));
+}
+
+void CallMeter::on_stopped(const Error& error) {
+  // Another rank's failed message can fail the group before this one has made its own call.
+  if (!std::exchange(group_.is_over, true) && error.code() == ErrorCode::aborted) note_missed(-1);
+  group_.is_excluded |= error.code() == ErrorCode::excluded || error.code() == ErrorCode::no_quorum;
+}
+
+void CallMeter::note_missed(int peer) {
+  if (!group_.missed.empty() || group_.has_aborted) return;
+  for (const int rank : departed_) {
+    if ((peer < 0 || rank == peer) && group_.missed.size() < kMaxDeaths) group_.missed.push_back(rank);
+  }
 }
 
 void CallMeter::on_death(int rank) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "collective/completion.h"
 #include "core/core.h"
@@ -28,7 +29,10 @@ class CallMeter {
   void on_death(int rank);
   /// The rank's connection has closed, or that has proved to be no sign of its death.
   void on_vanished(int rank, bool has_vanished);
-  void on_stopped() { group_.is_over = true; }
+  void on_departure(int rank);
+  void on_abort() { group_.has_aborted |= !group_.is_over; }
+  /// The group has failed, or has ended in a change.
+  void on_stopped(const Error& error);
 
  private:
   struct Message {
@@ -40,6 +44,7 @@ class CallMeter {
 
   int job_rank(int rank) const { return rank < 0 || job_ranks_.empty() ? rank : job_ranks_[rank]; }
   bool is_listening(const Message& message) const;
+  void note_missed(int peer);
   void note(const std::optional<Error>& error, Time began);
   GroupActivity describe() const;
 
@@ -51,6 +56,7 @@ class CallMeter {
   Time oldest_since_;  // These two are by Core::awake().
   Time last_success_;
   std::vector<std::pair<int, size_t>> listeners_;  // See MessageWait::is_listening.
+  std::set<int> departed_;
   std::list<Message> messages_;
   Meter::Groups::iterator entry_;
 };

@@ -90,6 +90,7 @@ bool Communicator::withdraw(uint64_t id) {
 }
 
 void Communicator::abort(std::string_view reason) {
+  meter_.on_abort();
   succession_.stop_awaiting_newcomers();
   membership_.abort(
       Error(ErrorCode::aborted, fmt::format("{} aborted the group: {}", membership_.name(rank_), reason)));
@@ -106,7 +107,7 @@ void Communicator::fail_locally(const Error& error) {
 }
 
 void Communicator::on_departure(int rank, uint64_t collectives) {
-  meter_.on_vanished(rank, false);
+  meter_.on_departure(rank);
   callbacks_.on_departure(rank);
   scheduler_.on_departure(rank, collectives);
   point_to_point_.on_departure(rank);
@@ -213,6 +214,7 @@ void Communicator::give_up_on_newcomer(int rank) {
 
 void Communicator::on_outcome(const Succession::Outcome& outcome) {
   outcome_ = outcome;
+  if (const auto* error = std::get_if<Error>(&outcome)) meter_.on_stopped(*error);
   if (const auto* next = std::get_if<Succession::Next>(&outcome)) {
     membership_.fail_alone(
         {ErrorCode::aborted, fmt::format("the group has gone on as generation {}", next->charter.generation)});
@@ -253,7 +255,7 @@ void Communicator::stop(const Error& error) {
   if (stopped_) return;
   stopped_ = error;
   if (error.code() == ErrorCode::aborted) succession_.stop_awaiting_newcomers();
-  meter_.on_stopped();
+  meter_.on_stopped(error);
   held_at_stop_ = scheduler_.closing();
   ids_in_doubt_ = scheduler_.closing_ids();
   callbacks_.on_failure(error);

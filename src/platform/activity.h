@@ -84,6 +84,10 @@ struct GroupActivity {
   int failed_peer = -1;            ///< That of the first send or receive to fail.
   std::vector<int> dead;           ///< The first few, in the order in which they were noticed.
   std::vector<int> gone;  ///< The first two whose connections closed without a goodbye. That shows sooner than a death.
+  /// The ranks whose leaving may have failed the group, or its first message to fail, even one that nothing awaited.
+  std::vector<int> missed;
+  bool has_aborted = false;  ///< This rank ended the group.
+  bool is_excluded = false;  ///< The others have gone on without this rank, or may have.
 };
 
 struct EndpointActivity {

@@ -96,7 +96,27 @@ std::optional<Finding> find_death_before_a_stop(const Job& job) {
   return Finding{Kind::went_first, dead, name + " went just before the others. It died, or the job was cancelled."};
 }
 
-/// The first rank to exit with an error, unless the job has worked since.
+/// Whether `other` made one of the rank's calls fail, by leaving or aborting their group.
+bool has_let_down(const Rank& other, const Rank& rank) {
+  return std::ranges::any_of(rank.groups, [&](const GroupActivity& group) {
+    const GroupActivity* theirs = other.group(group.id);
+    return theirs != nullptr &&
+           (std::ranges::count(group.missed, theirs->rank) > 0 || (theirs->has_aborted && !group.has_aborted));
+  });
+}
+
+/// Follows a rank's failure back to the first rank that gave up. One that has exited with 0 had only finished.
+size_t origin_of_failure(const Job& job, size_t victim) {
+  for (std::set<size_t> seen{victim};; seen.insert(victim)) {
+    const Ranks causes = ranks_where(job, [&](const Rank& rank, size_t index) {
+      return !seen.contains(index) && rank.snapshot->exit_code != 0 && has_let_down(rank, job.ranks[victim]);
+    });
+    if (causes.empty()) return victim;
+    victim = *std::ranges::max_element(causes, {}, [&](size_t at) { return job.ranks[at].snapshot->exit_code > 0; });
+  }
+}
+
+/// The first rank to exit with an error, or the one that made it, unless the job has worked since.
 std::optional<Finding> find_bad_exit(const Job& job) {
   const double last_work = last_work_of(job);
   const Ranks failed = ranks_where(job, [&](const Rank& rank, size_t) {
@@ -104,6 +124,11 @@ std::optional<Finding> find_bad_exit(const Job& job) {
   });
   if (job.is_running() || failed.empty()) return std::nullopt;
   const Ranks first{*std::ranges::min_element(failed, {}, [&](size_t index) { return job.ranks[index].written; })};
+  if (const Ranks origin{origin_of_failure(job, first.front())}; origin != first) {
+    return Finding{Kind::dead, origin,
+                   fmt::format("{} left or aborted its group, and {} then exited with an error.",
+                               capitalized(name_ranks(job, origin)), name_ranks(job, first))};
+  }
   return Finding{Kind::dead, first,
                  fmt::format("{} was the first to exit with an error, with code {}.",
                              capitalized(name_ranks(job, first)), job.ranks[first.front()].snapshot->exit_code)};
@@ -159,6 +184,11 @@ std::optional<Finding> find_recorded_failure(const Job& job) {
   const Ranks missing = missing_from_calls(job, *first);
   Ranks ended = missing;
   std::erase_if(ended, [&](size_t index) { return !job.ranks[index].snapshot->has_ended; });
+  if (missing.empty() || ended.size() == 1) {
+    const size_t victim = ended.empty() ? static_cast<size_t>(first - job.ranks.data()) : ended.front();
+    if (const size_t origin = origin_of_failure(job, victim); origin != victim)
+      return blame(job.ranks[origin].is_running() ? Kind::failed : Kind::dead, {origin}, "left or aborted its group");
+  }
   if (!ended.empty()) return blame(Kind::dead, ended, "ended too early");
   return Finding{Kind::failed, missing, "A call has failed. " + error};
 }

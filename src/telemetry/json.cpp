@@ -87,6 +87,9 @@ void each_field(Is<GroupActivity> auto& group, const auto& field) {
   field("failed_peer", group.failed_peer);
   field("dead", group.dead);
   field("gone", group.gone);
+  field("missed", group.missed);
+  field("has_aborted", group.has_aborted);
+  field("is_excluded", group.is_excluded);
 }
 
 void each_field(Is<EndpointActivity> auto& endpoint, const auto& field) {

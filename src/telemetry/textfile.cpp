@@ -18,6 +18,12 @@ double number(std::integral auto count) { return static_cast<double>(count); }
 
 std::string rank_text(int rank) { return rank < 0 ? "" : std::to_string(rank); }
 
+/// An excluded process has no rank, since its old number may now be another's.
+int present_rank(const Snapshot& snapshot) {
+  const GroupActivity* main = main_group(snapshot);
+  return main != nullptr && main->is_excluded ? -1 : rank_of(snapshot);
+}
+
 std::string without_port(const std::string& address) {
   const std::string host = address.substr(0, address.rfind(':'));
   return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
@@ -115,10 +121,11 @@ Duration time_since_sending(const Snapshot& snapshot) {
 std::string to_textfile(const Snapshot& snapshot) {
   const ProcessIdentity& process = snapshot.process;
   // Prometheus keeps the label `job` for the target that it scrapes.
-  const std::string labels = fmt::format("{},{},{},{},{},{}", label("training_job", process.job),
-                                         label("run", run_of(snapshot)), label("rank", rank_text(rank_of(snapshot))),
-                                         label("host", process.host), label("pid", std::to_string(process.pid)),
-                                         label("process", fmt::format("{}-{:08x}", process.pid, process.instance)));
+  const std::string labels =
+      fmt::format("{},{},{},{},{},{}", label("training_job", process.job), label("run", run_of(snapshot)),
+                  label("rank", rank_text(present_rank(snapshot))), label("host", process.host),
+                  label("pid", std::to_string(process.pid)),
+                  label("process", fmt::format("{}-{:08x}", process.pid, process.instance)));
   std::string text;
   // Never change a help text. node_exporter drops the series of all files whose text differs from the first one's.
   const auto begin_family = [&text](std::string_view name, std::string_view help) {

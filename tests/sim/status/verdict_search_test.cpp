@@ -29,6 +29,22 @@ struct Fault {
 
 void PrintTo(const Fault& fault, std::ostream* out) { *out << fault.name; }  // NOLINT(readability-identifier-naming)
 
+/// The rank gives its group up, and is the last to exit. The others' messages to it then fail at once.
+Truth give_up_and_linger(ReportingJob& job, int culprit, void (*give_up)(ReportingJob&, int)) {
+  for (ReportingJob::Detour& detour : job.detours) detour = [](Communicator&) {};
+  job.after(2s, [&job, culprit, give_up] { give_up(job, culprit); });
+  for (int rank = 0; rank < job.size(); ++rank) {
+    job.after(rank == culprit ? 6s : 3s, [&job, rank, culprit] {
+      job.hosts[rank].run([&job, rank, culprit] {
+        if (rank != culprit)
+          job.process(rank).communicator->send(bytes(job.data[rank]), culprit, 0, {}, job.completion());
+        job.after(10ms, [&job, rank] { job.exit_with_error(rank); });
+      });
+    });
+  }
+  return {"dead", {culprit}};
+}
+
 constexpr std::array kFaults{
     Fault{"None", [](ReportingJob&, int) { return Truth(); }},
     Fault{"LongComputing",
@@ -121,6 +137,25 @@ constexpr std::array kFaults{
             };
             return Truth{"dead", {rank}};
           }},
+    Fault{"LeftAndLingers",
+          [](ReportingJob& job, int rank) {
+            return give_up_and_linger(job, rank, [](ReportingJob& own, int culprit) { own.close(culprit); });
+          }},
+    Fault{"LeftAndOneVictimFailsTheGroup",
+          [](ReportingJob& job, int rank) {
+            job.after(2500ms, [&job, victim = (rank + 1) % job.size()] {
+              job.hosts[victim].run([&job, victim] {
+                job.process(victim).communicator->fail({ErrorCode::aborted, "it has left"});
+              });
+            });
+            return give_up_and_linger(job, rank, [](ReportingJob& own, int culprit) { own.close(culprit); });
+          }},
+    Fault{"AbortedAndLingers",
+          [](ReportingJob& job, int rank) {
+            return give_up_and_linger(job, rank, [](ReportingJob& own, int culprit) {
+              own.hosts[culprit].run([&own, culprit] { own.process(culprit).communicator->abort("it has raised"); });
+            });
+          }},
     Fault{"CancelledRankByRank",
           [](ReportingJob& job, int) {
             for (int rank = 0; rank < job.size(); ++rank) {
@@ -139,9 +174,13 @@ constexpr std::array kFaults{
 /// Collects the ranks' metrics, and has Prometheus run the rules on them.
 class AlertCheck {
  public:
+  /// A spare, which has been idle for long, stands beside the ranks.
   void add(const ReportingJob& job, const Truth& truth) {
-    for (int rank = 0; rank < job.size(); ++rank) {
-      std::istringstream text(telemetry::to_textfile(job.file(rank)));
+    const Snapshot spare{.process = {.job = job.file(0).process.job, .is_job_named = true, .host = "spare"},
+                         .started = job.unix_now() - 100s,
+                         .written = job.unix_now()};
+    for (int rank = 0; rank <= job.size(); ++rank) {
+      std::istringstream text(telemetry::to_textfile(rank < job.size() ? job.file(rank) : spare));
       for (std::string line; std::getline(text, line);) {
         if (line.starts_with('#')) continue;
         const size_t space = line.rfind(' ');

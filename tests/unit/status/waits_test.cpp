@@ -219,6 +219,26 @@ TEST_P(Waits, ExitCodesTellAFailureFromASuccess) {
   EXPECT_EQ(verdict(files), named("dead", 1));
 }
 
+TEST_P(Waits, AReceiveFromAnySourceLeadsToTheRankThatLeftWithAnError) {
+  work_until(kStill);
+  for (Snapshot& file : files) std::tie(file.has_ended, file.exit_code) = std::pair(true, 0);
+  files[0].exit_code = files[size - 1].exit_code = 1;
+  files[0].endpoints[0].failure = "every other rank has left";
+  files[0].endpoints[0].failed = kSampled;
+  files[0].endpoints[0].has_failed_call = true;
+  for (int rank = 1; rank < size; ++rank) group(files[0]).missed.push_back(rank);
+  EXPECT_EQ(verdict(files), named("dead", size - 1));
+  files[size - 1].exit_code = 0;
+  EXPECT_THAT(verdict(files), testing::StartsWith("failed"));
+}
+
+TEST_P(Waits, AnExcludedProcessHasNoRankInItsSeries) {
+  work_until(kStill);
+  EXPECT_THAT(telemetry::to_textfile(files[1]), HasSubstr(R"(,rank="1")"));
+  group(files[1]).is_excluded = true;
+  EXPECT_THAT(telemetry::to_textfile(files[1]), testing::Not(HasSubstr(R"(,rank="1")")));
+}
+
 TEST_P(Waits, ForkedWorkersThatEndWithoutAWordNeedNotHaveFailed) {
   work_until(kStill);
   for (Snapshot& file : files) {
