@@ -17,12 +17,16 @@ _OUR_PART = " taketurns "
 
 def forget_groups(successor: str) -> None:
     # The compiler's cache on disk takes meshes of one shape for equal.
-    config = importlib.import_module("torch.compiler.config")
-    setattr(config, _TAG, getattr(config, _TAG).partition(_OUR_PART)[0] + _OUR_PART + successor)
+    config: Any = importlib.import_module("torch.compiler.config")
+    tag = getattr(config, _TAG).partition(_OUR_PART)[0] + _OUR_PART + successor
+    config._config[_TAG].env_value_default = tag  # Setting it in the usual way would reach only this thread.
+    if getattr(config, _TAG) != tag:
+        setattr(config, _TAG, tag)
     if "torch._dynamo" in sys.modules:  # Compiled code has ranks, sizes and the names of groups as constants.
         torch.compiler.reset()
     if _DTENSOR in sys.modules:
         _forget_meshes()
+        _tell_generations_apart().append(successor)
     _detach_replaced_wrappers()
 
 
@@ -49,6 +53,29 @@ def _detach_replaced_wrappers() -> None:
         original(self, module, *arguments, **options)
 
     kind.__init__ = initialize
+
+
+@functools.cache
+def _tell_generations_apart() -> list[str]:
+    """Each thread has a cache of DTensor's specs that no other can clear. Append to the result at each change.
+
+    The meshes themselves stay equal, or a program could not copy its old tensors into new ones.
+    """
+    changes: list[str] = []
+    mesh: Any = importlib.import_module("torch.distributed.device_mesh").DeviceMesh
+    spec: Any = importlib.import_module(f"{_DTENSOR}._dtensor_spec").DTensorSpec
+    original_initialize, original_equals = mesh.__init__, spec.__eq__
+
+    @functools.wraps(original_initialize)
+    def initialize(self: Any, *arguments: Any, **options: Any) -> None:
+        self._taketurns_changes = len(changes)
+        original_initialize(self, *arguments, **options)
+
+    def equals(self: Any, other: Any) -> bool:
+        return original_equals(self, other) is True and self.mesh._taketurns_changes == other.mesh._taketurns_changes
+
+    mesh._taketurns_changes, mesh.__init__, spec.__eq__ = 0, initialize, equals
+    return changes
 
 
 def _forget_meshes() -> None:

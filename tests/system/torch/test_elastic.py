@@ -17,7 +17,7 @@ import ranks
 import torch
 import torch.distributed as dist
 from taketurns_torch import elastic
-from torch.distributed.tensor import DTensor, Partial, init_device_mesh
+from torch.distributed.tensor import DTensor, Partial, Replicate, init_device_mesh
 
 EXAMPLE = Path(__file__).parents[3] / "examples" / "ddp" / "elastic.py"
 
@@ -343,6 +343,29 @@ def use_what_pytorch_caches():
 
 def test_neither_meshes_nor_compiled_code_keep_an_earlier_generation():
     ranks.run(use_what_pytorch_caches, 3)
+
+
+def use_the_caches_of_another_thread():
+    dist.init_process_group("taketurns")
+    worker, tags, earlier = ThreadPoolExecutor(1), set(), []
+
+    def evaluate():
+        mesh = init_device_mesh("cpu", (2,))
+        assert (DTensor.from_local(torch.ones(1), mesh, [Partial()]) * 2).full_tensor() == 4
+        weights = DTensor.from_local(torch.ones(1), mesh, [Replicate()])
+        for old in earlier:
+            assert weights.copy_(old).to_local() == 1 and (weights + old).device_mesh is mesh
+        earlier.append(weights)
+        tags.add(torch.compiler.config.cache_key_tag)
+
+    for _ in range(3):
+        worker.submit(evaluate).result()
+        elastic.shrink()
+    assert len(tags) == 3
+
+
+def test_the_caches_of_other_threads_keep_no_earlier_generation():
+    ranks.run(use_the_caches_of_another_thread, 2)
 
 
 def change_during_a_sparse_sum():
