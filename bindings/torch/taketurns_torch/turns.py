@@ -125,10 +125,11 @@ class Sequence:
             self._trainer.ending = None
 
     def _await_permission(self, turn: Turn, group: str) -> None:
-        """A wrong guess here cannot mix data up, since the collectives have labels."""
-        if not group:  # Nothing labels this call.
+        """A wrong guess here cannot mix up the data of this backend's collectives, since those have labels."""
+        if not group:  # A message that cannot race. Another rank's pass may need it.
             return self._runner.await_earlier_actions(may_pass=False)
-        if group not in self._groups and (ours := extension.load().group_named(group)) and ours.calls() <= 1:
+        ours = extension.load().group_named(group)
+        if group not in self._groups and ours and ours.calls() <= 1:
             self._own_groups.add(group)
         self._groups |= {group}
         behind_another = 0.0
@@ -141,7 +142,7 @@ class Sequence:
                 turn.may_communicate.set()
         if turn.is_cancelled:
             raise RuntimeError("taketurns: backward() has raised, so its callbacks start no collectives")
-        self._runner.await_earlier_actions(may_pass=True)
+        self._runner.await_earlier_actions(may_pass=ours is not None)
 
     def _step(self) -> float:
         return _SHORT_SLICE if self._places_of_waits or not self._patience_with_other_models else _SLICE

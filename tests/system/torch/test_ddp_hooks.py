@@ -618,6 +618,86 @@ def test_an_error_that_the_backward_pass_catches_cancels_no_callback():
     ranks.run(catch_the_error_of_an_inner_pass, 2)
 
 
+def race_without_labels(way):
+    """Rank 0's hook is slow, so its callbacks are ready before its next sum, and rank 1's are not."""
+    rank, gloo, sums = start(), dist.new_group(backend="gloo"), set()
+
+    def add_up(value):
+        if way == "messages":
+            sending = dist.isend(torch.tensor(value), 1 - rank)
+            dist.recv(total := torch.tensor(0), 1 - rank)
+            sending.wait()
+            total += value
+        else:
+            dist.all_reduce(total := torch.tensor(value), group=gloo)
+        sums.add((value, total.item()))
+
+    def hook(_, bucket):
+        def report(done):
+            time.sleep(0.3 * rank)
+            add_up(100)
+            return done.value()[0]
+
+        time.sleep(0.1 * (1 - rank))
+        add_up(1)
+        return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(report)
+
+    backward(model_with(hook, find_unused_parameters=True))
+    dist.destroy_process_group()
+    assert sums == {(1, 2), (100, 200)}
+
+
+def test_a_callbacks_sum_in_a_gloo_group_follows_the_backward_pass():
+    ranks.run(race_without_labels, 2, "Gloo")
+
+
+def test_a_callbacks_messages_follow_the_backward_pass_if_the_hook_uses_their_tag():
+    ranks.run(race_without_labels, 2, "messages")
+
+
+def receive_a_callbacks_message_in_the_hook():
+    rank = start()
+    signal.alarm(120)
+
+    def hook(_, bucket):
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        sent = future.then(lambda _: dist.send(torch.ones(1), 1 - rank))
+        dist.recv(torch.ones(1), 1 - rank)
+        return sent.then(lambda _: bucket.buffer())
+
+    backward(model_with(hook, find_unused_parameters=True))
+
+
+def test_a_hook_may_receive_what_another_ranks_callback_sends():
+    ranks.run(receive_a_callbacks_message_in_the_hook, 2)
+
+
+def wait_for_gloos_sum_on_only_one_rank():
+    rank, gloo, sums = start(), dist.new_group(backend="gloo"), []
+
+    def hook(_, bucket):
+        def report(_):
+            dist.all_reduce(total := torch.tensor(100), group=gloo)
+            sums.append(total.item())
+            return bucket.buffer()
+
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(report)
+        if rank == 0:
+            future.wait()
+        later.append(dist.all_reduce(torch.tensor(1), group=gloo, async_op=True))
+        return future
+
+    later = []
+    with contextlib.suppress(RuntimeError):
+        backward(model_with(hook))
+    assert all(work.wait() for work in later) and sums in ([], [200])
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_gloos_sums_are_not_swapped_if_only_one_hook_waits():
+    ranks.run(wait_for_gloos_sum_on_only_one_rank, 2)
+
+
 def clip_in_many_steps():
     start()
     signal.alarm(ranks.PATIENCE // 2)

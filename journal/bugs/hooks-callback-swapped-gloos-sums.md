@@ -1,0 +1,33 @@
+# A hook's callback swapped its sum in a Gloo group with the hook's
+
+## Found by
+
+The tester of the clients.
+
+## How it showed
+
+About 40% of the sums were wrong, with no error (`torch/hooks-callback-swaps-sums-in-a-gloo-group`). Release 0.4 did not have it.
+
+## Cause
+
+A callback stopped only before this backend's collectives.
+
+## Fix
+
+It stops before any collective on CPUs.
+
+Its messages raced with the hook's in the same way, as in 0.4 (`torch/hooks-callback-takes-the-next-hooks-message`). It now also stops before a send or receive, if a backward pass has made one with the same peer and tag.
+
+## Cost
+
+Such calls no longer overlap the backward pass.
+
+They have no labels, so a race that the order does not prevent is **still open**, as it is with Gloo. That takes a hook that waits for them, or stands still, on only some ranks, or a tag that a callback uses before any pass has.
+
+## Test
+
+`test_a_callbacks_sum_in_a_gloo_group_follows_the_backward_pass` and the three tests after it, of which the last is expected to fail.
+
+## Tried and failed
+
+Stopping before all messages was dropped on paper. It would hang a job whose hook on one rank receives what a callback on another sends.

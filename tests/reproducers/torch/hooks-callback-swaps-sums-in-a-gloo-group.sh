@@ -1,0 +1,31 @@
+#!/bin/bash
+# DDP runs on this backend. Its hook sums a count in a Gloo group, and the hook's callback sums a norm there. A callback's
+# collectives are to begin at the end of backward(), but those of another backend begin at once. So they race with the next
+# hook's, and counts are added to norms with no error. Release 0.4 gave right sums. CONTROL=1 uses no Gloo.
+. "$(dirname "$0")/../lib/jobs.sh"
+cat > job.py <<'J'
+import datetime, torch, torch.distributed as dist
+from check import *
+LIMIT = datetime.timedelta(seconds=10)
+dist.init_process_group("taketurns", timeout=LIMIT)
+side, counts, norms = dist.new_group(backend="taketurns" if CONTROL else "gloo", timeout=LIMIT), [], []
+
+def hook(_, bucket):
+    def note_norm(summed):
+        dist.all_reduce(norm := torch.tensor(100.0), group=side)
+        norms.append(norm.item())
+        return summed.value()[0]
+    dist.all_reduce(count := torch.tensor(1.0), group=side)
+    counts.append(count.item())
+    return dist.all_reduce(bucket.buffer().div_(count), async_op=True).get_future().then(note_norm)
+
+network = torch.nn.Sequential(*(torch.nn.Linear(256, 256) for _ in range(6)))
+model = torch.nn.parallel.DistributedDataParallel(network, bucket_cap_mb=0.1)
+model.register_comm_hook(None, hook)
+for _ in range(100): model(torch.ones(64, 256)).sum().backward()
+wrong = sum(count != 2 for count in counts) + sum(norm != 200 for norm in norms)
+verdict(wrong > 0, f"{wrong} of {len(counts) + len(norms)} sums were wrong")
+dist.destroy_process_group()
+J
+local_ranks
+conclude
