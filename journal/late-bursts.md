@@ -46,3 +46,26 @@ The rises in late bursts are smaller than one seed's share of them. Chains that 
 6. **Not begun:** policers, longer routes, queues that TCP shares, promise 4 on real sockets, and the whole cluster under this law and under `fair`.
 
 `bench/clusters 1000-1006` gained nothing: 83 of 2,659 bursts are late, against 73 before, and 19 against 15 under `fair`. Cluster 1006 has 62 of them.
+
+## The release against 0.4
+
+These are late bursts on fresh seeds from 21001, before the fix for [longer routes](bugs/patience-for-a-crowd-hid-a-longer-route.md). Errors are those of the difference.
+
+| Family | Seeds | 0.4 | Commit 01e1f9b0 |
+| --- | --- | --- | --- |
+| overload, chain, relaunch | 64 | 790, 795, 5 | 255, 602, 2 |
+| longmix, longvs, longlate | 64 | 492, 419, 49 | 97, 90, 39 |
+| tcp, fastmix | 64 | 70, 321 | 77, 335 |
+| `tcp-16ms`, `true-tcp`, `policer`, `overloaded` | 64 | 42, 114, 28, 58 | 46 ± 6, 129 ± 12, 29 ± 15, 22 ± 25 |
+| Sizes that vary, that vary undeclared, and that are overstated, on 0.5 to 2 ms | 64 | 185, 220, 87 | 154 ± 36, 257 ± 32, 55 ± 17 |
+| `bench/clusters` | 10 | 40, at 1.138 | 41, at 1.156 |
+
+One cluster, 21009, ran at 1.36 for 1.23 and accounts for most of that difference. It was not traced. The other rows of the scorecard were within 3% on 12 seeds, or faster.
+
+A tester had seen 11% to 15% of bursts late for jobs that change their size on a buffer of 1 ms, against 1% to 4% in 0.4. That did not repeat.
+On real sockets, 2 of 483 were late in three runs of four such cases, and 2 of 502 in 0.4. Counting the laggard's pace moved the three simulated families by under 20 bursts each, in both directions.
+
+All of `tests/reproducers/sharing` ran once on four reserved cores of a busy machine. Two scripts ended otherwise than listed:
+
+- `guard-takes-default-jobs-for-tcp` had one late burst of 139, and one of 131 on a later build. Release 0.4 has one of 121 under the same judge, so it is listed as open, and fails if a tenth are late.
+- `tcp-starves-jobs-that-state-a-fast-nic` [had become worse](bugs/discounts-hid-tcp-from-a-fast-nic.md).

@@ -10,6 +10,6 @@ for rounds_left in range(3, -1, -1):
         learned = dict(declare=0) if name == "a" else {}
         job = net.job(name, name + "2", burst=size * MB, compute=compute, jitter=2, stop=13, **tuned, **learned)
         jobs[job] = size * MB
-    judge_each(jobs, 100, buffer=2, is_last=not rounds_left)
+    judge_each(jobs, 100, buffer=2, is_last=not rounds_left, known=0.1)
     net.close()
 PY
