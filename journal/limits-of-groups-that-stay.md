@@ -32,6 +32,7 @@ Some cases are the rules at work, and have no row in the known issues:
 - A sync that outlasts a stream's timeout fails it, as a rank that is away for `silence` fails a group. Those are what the two limits mean.
 - A Python handler that raises at the end of a collective aborts the group. The program cannot tell that the call has succeeded, and a retry would be paired with the others' next call.
 - A collective can succeed on some ranks only, as any last message can be lost. `took_effect` settles that. For a message, the receiver's success is the answer.
+- PyTorch's store and NCCL's bootstrap do not move to another NIC. Those connections are not the library's, and [the guide](../docs/nics.md#when-a-nic-fails) says so.
 - A name's count of groups is kept for good, since to forget it would pair different rounds. A `generation` needs none.
 
 ## A helper that reports a death without TCP

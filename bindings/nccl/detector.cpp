@@ -19,8 +19,7 @@ std::vector<NicStatistics> nics_of(SharedReactor& shard) {
 
 }  // namespace
 
-// The job runs without a witness too, and a death then shows as a silence. All peers are probed, so it need not call
-// back.
+// The job runs without a witness too, and a death then shows as a silence.
 Detector::Detector(const Config& config, const Key& key, SharedReactor& home)
     : config_(config), home_(home), address_(home.address()) {
   has_several_nics_ = !nics_of(home_).empty();

@@ -19,6 +19,7 @@ Between new numbers, it now goes round those that it has lately tried, up to 32 
 ## Still open
 
 A flow with two ports tries one new port for each probe, every 50 ms, so six dead ones exceed 250 ms (`Ports.OpenBug*`). Faster probes would double what every silent flow sends, and were not built.
+The first port is the listening one and cannot be replaced, so only one is free, and it must stay open for its reply.
 
 ## Test
 

@@ -31,4 +31,8 @@ The independent check `nccl-exits` no longer excuses a failed send.
 
 ## Tried and failed
 
-Nothing. A limit on the wait for the receipt would bring the failure back for any longer cut.
+A limit on the wait for the receipt would bring the failure back for any longer cut.
+
+A receive no longer waits if a later one is posted, which leaves `QuickExit.OpenBug*`. [Waiting always](../alternatives/every-receive-awaits-its-receipt.patch) mends that in two lines: it showed in 0 of 4 runs, against 4 of 4.
+But every slice then takes three crossings. With the next receive posted, as in any ring, a slice took 17.4 and 17.5 ms to show over a link of 5 ms, against 5.9 and 6.0. Over loopback the rate did not change beyond its noise.
+That would triple the network's part of every small collective, so it was undone. The failure that stays is visible, and needs both a lost packet and a rank that ends by `_exit()` with a receive unfinished.
