@@ -38,6 +38,14 @@ def _instances_of(kind: type) -> list[Any]:
     return [each for each in gc.get_referrers(*kinds) if issubclass(type(each), kind)]
 
 
+def _remove_hooks(wrapper: Any) -> None:
+    wrapper._remove_autograd_hooks()
+    for parameter in wrapper.module.parameters():  # One has the hook for `delay_all_reduce_named_params`.
+        for key, hook in list((parameter._backward_hooks or {}).items()):
+            if getattr(hook, "__self__", None) is wrapper:
+                del parameter._backward_hooks[key]
+
+
 @functools.cache
 def _detach_replaced_wrappers() -> None:
     """A DistributedDataParallel that the program has dropped may live on in a cycle, and use its old group."""
@@ -49,7 +57,7 @@ def _detach_replaced_wrappers() -> None:
         groups = torch.distributed.distributed_c10d._world.pg_map
         for old in _instances_of(kind):
             if hasattr(old, "reducer") and old.module is module and old.process_group not in groups:
-                old._remove_autograd_hooks()
+                _remove_hooks(old)
         original(self, module, *arguments, **options)
 
     kind.__init__ = initialize

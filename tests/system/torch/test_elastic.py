@@ -429,3 +429,20 @@ def build_tuples_during_a_change():
 
 def test_a_change_leaves_other_threads_unfinished_tuples_alone():
     ranks.run(build_tuples_during_a_change, 1)
+
+
+def wrap_again_with_a_delayed_sum():
+    dist.init_process_group("taketurns")
+    layers = torch.nn.Sequential(torch.nn.Linear(1, 1), torch.nn.Linear(1, 1))
+    delayed = {"delay_all_reduce_named_params": list(layers.named_parameters())[2:]}
+    for _ in range(2):
+        model = torch.nn.parallel.DistributedDataParallel(layers, param_to_hook_all_reduce=layers[0].weight, **delayed)
+        model(torch.ones(1)).sum().backward()
+        dist.barrier()
+        assert layers[1].bias.grad == 1
+        layers.zero_grad()
+        elastic.shrink()
+
+
+def test_a_new_wrapper_removes_the_delayed_sum_of_the_old_one():
+    ranks.run(wrap_again_with_a_delayed_sum, 2)
