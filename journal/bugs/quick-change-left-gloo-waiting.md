@@ -26,4 +26,4 @@ A change takes 2 s beside such a group if it has had `isend` or `irecv`, or if t
 
 ## Tried and failed
 
-Nothing.
+Disconnecting under `TORCH_GLOO_LAZY_INIT` too aborted a survivor in 4 of 12 jobs, as the tester of the fixes showed. Such groups are left alone, so their waits are **still open**.

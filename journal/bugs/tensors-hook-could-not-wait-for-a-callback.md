@@ -14,11 +14,11 @@ A callback that is stopped at its collective watched the training thread only wh
 
 ## Fix
 
-It watches between the hooks too. There only a wait of the `threading` module counts, since a layer that is slow on one rank must not release that rank's callbacks.
+If it has a group of its own, it watches between the hooks too. There only a wait of the `threading` module counts, since a layer that is slow on one rank must not release that rank's callbacks.
 
 ## Cost
 
-The first such wait takes 3 s, or 30 s if the callback shares its group. A bare lock or a polling loop between the hooks still hangs.
+The first such wait takes 3 s. A bare lock or a polling loop between the hooks is **still open**, and so is a callback that shares its group.
 
 ## Test
 
@@ -26,4 +26,5 @@ The first such wait takes 3 s, or 30 s if the callback shares its group. A bare 
 
 ## Tried and failed
 
-Nothing.
+Releasing a callback that shares its group, after 30 s, was undone. The tester of the fixes showed that a layer which waits that long for a worker on one rank then fails the job.
+`test_a_layer_may_wait_long_for_a_worker_on_one_rank` is that job.

@@ -62,6 +62,8 @@ class Connections:
 
 def _disconnect(backend: Any) -> None:
     """Gloo's abort() does nothing, but a wait that times out closes all of the group's connections."""
+    if os.environ.get("TORCH_GLOO_LAZY_INIT", "").lower() not in ("", "0", "n", "no", "f", "false"):
+        return  # The receive would first connect to every rank, and that can abort the process.
     with contextlib.suppress(RuntimeError):
         receive = getattr(backend, "wrapped_pg", backend).recv_anysource([torch.empty(1, device="cpu")], _UNUSED_TAG)
         receive.wait(timedelta(milliseconds=1))

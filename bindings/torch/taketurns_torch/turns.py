@@ -27,6 +27,7 @@ class Stretch:
     """One call of a hook, or the time until the next. Its thread may be waiting for a callback by means of its own."""
 
     def __init__(self, *, is_in_hook: bool) -> None:
+        self.is_in_hook = is_in_hook
         self.standstill = Standstill(only_in_threading=not is_in_hook)  # The rest of the pass may well be slow.
         self.has_waited = False
         self.places: set[Place] = set()
@@ -153,7 +154,7 @@ class Sequence:
         return all(other is self or self._groups.isdisjoint(other._groups) for other in list(self._trainer.sequences))
 
     def _is_trainer_waiting(self, elapsed: float, group: str) -> bool:
-        if (stretch := self.stretch) is None:
+        if (stretch := self.stretch) is None or not (stretch.is_in_hook or group in self._own_groups):
             return False
         place = stretch.standstill.look(elapsed)
         if place and stretch.standstill.seconds > _STALL / 2:

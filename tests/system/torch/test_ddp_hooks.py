@@ -15,7 +15,7 @@ import ranks
 import torch
 import torch.distributed as dist
 from ranks import hear, tell
-from taketurns_torch import runner
+from taketurns_torch import runner, turns
 from test_callbacks import start, summed
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
 
@@ -736,6 +736,18 @@ def test_a_tensors_hook_may_wait_for_a_callback_by_an_event():
 @pytest.mark.xfail(strict=True, reason="a known issue")
 def test_a_tensors_hook_may_poll_for_a_callback():
     ranks.run(await_a_callback_between_hooks, 2, True)
+
+
+def wait_for_a_worker_between_hooks():
+    rank, turns._STALL = start(), 0.1
+    model = model_with(summing_and_clipping(None), find_unused_parameters=True)
+    model.module[2].weight.register_hook(lambda _: threading.Event().wait(3 * rank) or None)
+    backward(model)
+    check_gradients(model)
+
+
+def test_a_layer_may_wait_long_for_a_worker_on_one_rank():
+    ranks.run(wait_for_a_worker_between_hooks, 2)
 
 
 def profile_powersgd():

@@ -341,11 +341,12 @@ def test_after_a_fault_a_change_waits_for_no_subgroup(backend, fault):
     ranks.run(shrink_beside_a_busy_subgroup, 3, backend, fault, ends_badly=[2])
 
 
-def shrink_while_gloo_waits_for_the_lost_rank():
+def shrink_while_gloo_waits_for_the_lost_rank(limit=LIMIT):
     rank, gloo = start(), dist.new_group(backend="gloo", timeout=NEVER)
     dist.barrier()
     if rank == 2:
         time.sleep(2 * LIMIT)
+    signal.alarm(limit)
     work = dist.all_reduce(torch.ones(1), group=gloo, async_op=True)
     assert elastic.shrink([2]).size() == 2
     with pytest.raises(RuntimeError):
@@ -355,6 +356,11 @@ def shrink_while_gloo_waits_for_the_lost_rank():
 
 def test_a_quick_change_ends_gloos_calls_that_wait_for_a_lost_rank():
     ranks.run(shrink_while_gloo_waits_for_the_lost_rank, 3, ends_badly=[2])
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_change_ends_the_calls_of_a_lazy_gloo_group():
+    ranks.run(shrink_while_gloo_waits_for_the_lost_rank, 3, 20, ends_badly=[2], TORCH_GLOO_LAZY_INIT="1")
 
 
 def serve_without_a_worker(end, other_thread):
