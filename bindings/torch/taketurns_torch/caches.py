@@ -79,10 +79,17 @@ def _tell_generations_apart() -> list[str]:
         self._taketurns_changes = len(changes)
         original_initialize(self, *arguments, **options)
 
-    def equals(self: Any, other: Any) -> bool:
-        return original_equals(self, other) is True and self.mesh._taketurns_changes == other.mesh._taketurns_changes
+    def changes_before(given: Any) -> int:
+        """The compiler puts a stand-in in the mesh's place."""
+        return getattr(getattr(given, "real_obj", given), "_taketurns_changes", 0)
 
-    mesh._taketurns_changes, mesh.__init__, spec.__eq__ = 0, initialize, equals
+    def equals(self: Any, other: Any) -> Any:
+        is_equal = original_equals(self, other)
+        if is_equal is not True or torch.compiler.is_dynamo_compiling():  # No cache is asked in traced code.
+            return is_equal
+        return self.mesh is other.mesh or changes_before(self.mesh) == changes_before(other.mesh)
+
+    mesh.__init__, spec.__eq__ = initialize, equals
     return changes
 
 

@@ -17,7 +17,7 @@ import ranks
 import torch
 import torch.distributed as dist
 from taketurns_torch import elastic
-from torch.distributed.tensor import DTensor, Partial, Replicate, init_device_mesh
+from torch.distributed.tensor import DTensor, Partial, Replicate, init_device_mesh, parallel
 
 EXAMPLE = Path(__file__).parents[3] / "examples" / "ddp" / "elastic.py"
 
@@ -429,6 +429,21 @@ def build_tuples_during_a_change():
 
 def test_a_change_leaves_other_threads_unfinished_tuples_alone():
     ranks.run(build_tuples_during_a_change, 1)
+
+
+def compile_a_parallel_model():
+    dist.init_process_group("taketurns")
+    for _ in range(2):
+        layers = torch.nn.Sequential(torch.nn.Linear(8, 8), torch.nn.Linear(8, 8))
+        plan = {"0": parallel.ColwiseParallel(), "1": parallel.RowwiseParallel()}
+        model = parallel.parallelize_module(layers, init_device_mesh("cpu", (2,)), plan)
+        torch.compile(model, backend="aot_eager")(torch.ones(4, 8)).sum().backward()
+        assert layers[1].bias.grad.full_tensor().unique() == 4
+        elastic.shrink()
+
+
+def test_a_tensor_parallel_model_compiles_after_a_change():
+    ranks.run(compile_a_parallel_model, 2)
 
 
 def wrap_again_with_a_delayed_sum():
