@@ -14,7 +14,7 @@ DDP starts that sum from a hook on a parameter, which it never removes. The hook
 
 ## Fix
 
-A new wrapper removes that hook too, along with the old reducer's.
+A new wrapper removes that hook too, along with the old reducer's. The tester of the fixes found the same with the compiler's `python_reducer`, whose hooks now go too.
 
 ## Cost
 
@@ -22,7 +22,7 @@ None.
 
 ## Test
 
-`test_a_new_wrapper_removes_the_delayed_sum_of_the_old_one`.
+`test_a_new_wrapper_removes_the_delayed_sum_of_the_old_one` and `test_a_new_wrapper_removes_the_hooks_of_the_old_python_reducer`.
 
 ## Tried and failed
 

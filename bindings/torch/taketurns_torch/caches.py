@@ -40,6 +40,8 @@ def _instances_of(kind: type) -> list[Any]:
 
 def _remove_hooks(wrapper: Any) -> None:
     wrapper._remove_autograd_hooks()
+    for handle in getattr(wrapper, "_accum_grad_hooks", ()):  # Those of the compiler's "python_reducer".
+        handle.remove()
     for parameter in wrapper.module.parameters():  # One has the hook for `delay_all_reduce_named_params`.
         for key, hook in list((parameter._backward_hooks or {}).items()):
             if getattr(hook, "__self__", None) is wrapper:

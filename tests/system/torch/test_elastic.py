@@ -446,6 +446,21 @@ def test_a_tensor_parallel_model_compiles_after_a_change():
     ranks.run(compile_a_parallel_model, 2)
 
 
+def wrap_again_with_the_python_reducer():
+    dist.init_process_group("taketurns")
+    layer, torch._dynamo.config.optimize_ddp = torch.nn.Linear(1, 1), "python_reducer"
+    for _ in range(2):
+        model = torch.nn.parallel.DistributedDataParallel(layer)
+        model(torch.tensor([2.0 * dist.get_rank()])).sum().backward()
+        assert layer.weight.grad == 1
+        layer.zero_grad()
+        elastic.shrink()
+
+
+def test_a_new_wrapper_removes_the_hooks_of_the_old_python_reducer():
+    ranks.run(wrap_again_with_the_python_reducer, 2)
+
+
 def wrap_again_with_a_delayed_sum():
     dist.init_process_group("taketurns")
     layers = torch.nn.Sequential(torch.nn.Linear(1, 1), torch.nn.Linear(1, 1))

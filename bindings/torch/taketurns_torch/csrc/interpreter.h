@@ -30,9 +30,8 @@ bool is_in_backward();
 
 /// Sets the function, or None, that this thread calls before it starts a call. This one needs the GIL.
 void call_before_collectives(pybind11::object function);
-bool stops_before_collectives();
-/// Calls that function with the name of the collective's group, or with none for a call that need not wait for the
-/// backward pass. Throws python_error if it raises.
+/// Calls that function with the name of the collective's group, or with none for a message or another backend's call.
+/// Throws python_error if it raises.
 void before_a_collective(const std::string& group);
 
 /// Throws python_error if a Ctrl-C is pending. If the program has a handler of its own, that takes two.
