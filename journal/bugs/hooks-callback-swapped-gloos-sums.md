@@ -16,18 +16,21 @@ A callback stopped only before this backend's collectives.
 
 It stops before any collective on CPUs.
 
-Its messages raced with the hook's in the same way, as in 0.4 (`torch/hooks-callback-takes-the-next-hooks-message`). It now also stops before a send or receive, if a backward pass has made one with the same peer and tag.
+Its messages race with the hook's in the same way, as in 0.4 (`torch/hooks-callback-takes-the-next-hooks-message`). That is **still open**.
 
 ## Cost
 
 Such calls no longer overlap the backward pass.
 
-They have no labels, so a race that the order does not prevent is **still open**, as it is with Gloo. That takes a hook that waits for them, or stands still, on only some ranks, or a tag that a callback uses before any pass has.
+They have no labels, so a race that the order does not prevent is **still open**, as it is with Gloo. That takes a hook that waits for them, or stands still, on only some ranks.
 
 ## Test
 
-`test_a_callbacks_sum_in_a_gloo_group_follows_the_backward_pass` and the three tests after it, of which the last is expected to fail.
+`test_a_callbacks_sum_in_a_gloo_group_follows_the_backward_pass` and the two tests after it, of which the last is expected to fail.
 
 ## Tried and failed
+
+Stopping before a message whose peer and tag a backward pass had used passed that script, and was undone. Each rank guessed alone, so the tester of the fixes showed a new wrong answer under `Join`
+(`torch/rank-without-inputs-swaps-a-hooks-messages`) and a deadlock (`torch/warm-up-deadlocks-a-hook-with-messages`).
 
 Stopping before all messages was dropped on paper. It would hang a job whose hook on one rank receives what a callback on another sends.

@@ -127,7 +127,7 @@ class Sequence:
 
     def _await_permission(self, turn: Turn, group: str) -> None:
         """A wrong guess here cannot mix up the data of this backend's collectives, since those have labels."""
-        if not group:  # A message that cannot race. Another rank's pass may need it.
+        if not group:  # Another rank's pass may need this message.
             return self._runner.await_earlier_actions(may_pass=False)
         ours = extension.load().group_named(group)
         if group not in self._groups and ours and ours.calls() <= 1:

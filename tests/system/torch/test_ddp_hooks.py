@@ -618,18 +618,12 @@ def test_an_error_that_the_backward_pass_catches_cancels_no_callback():
     ranks.run(catch_the_error_of_an_inner_pass, 2)
 
 
-def race_without_labels(way):
+def sum_in_a_gloo_group():
     """Rank 0's hook is slow, so its callbacks are ready before its next sum, and rank 1's are not."""
     rank, gloo, sums = start(), dist.new_group(backend="gloo"), set()
 
     def add_up(value):
-        if way == "messages":
-            sending = dist.isend(torch.tensor(value), 1 - rank)
-            dist.recv(total := torch.tensor(0), 1 - rank)
-            sending.wait()
-            total += value
-        else:
-            dist.all_reduce(total := torch.tensor(value), group=gloo)
+        dist.all_reduce(total := torch.tensor(value), group=gloo)
         sums.add((value, total.item()))
 
     def hook(_, bucket):
@@ -648,11 +642,7 @@ def race_without_labels(way):
 
 
 def test_a_callbacks_sum_in_a_gloo_group_follows_the_backward_pass():
-    ranks.run(race_without_labels, 2, "Gloo")
-
-
-def test_a_callbacks_messages_follow_the_backward_pass_if_the_hook_uses_their_tag():
-    ranks.run(race_without_labels, 2, "messages")
+    ranks.run(sum_in_a_gloo_group, 2)
 
 
 def receive_a_callbacks_message_in_the_hook():

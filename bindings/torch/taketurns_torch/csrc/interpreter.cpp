@@ -72,8 +72,6 @@ void call_before_collectives(pybind11::object function) {
   Py_XDECREF(std::exchange(before_collectives, function.is_none() ? nullptr : function.release().ptr()));
 }
 
-bool stops_before_collectives() { return before_collectives != nullptr; }
-
 void before_a_collective(const std::string& group) {
   if (before_collectives == nullptr || interpreter_has_ended()) return;
   const pybind11::gil_scoped_acquire gil;

@@ -30,7 +30,7 @@ bool is_in_backward();
 
 /// Sets the function, or None, that this thread calls before it starts a call. This one needs the GIL.
 void call_before_collectives(pybind11::object function);
-/// Calls that function with the name of the collective's group, or with none for a message or another backend's call.
+/// Calls that function with the name of the collective's group, or with none for a message or another device's call.
 /// Throws python_error if it raises.
 void before_a_collective(const std::string& group);
 

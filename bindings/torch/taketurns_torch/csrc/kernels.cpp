@@ -5,11 +5,8 @@
 #include <torch/library.h>
 
 #include <algorithm>
-#include <mutex>
-#include <set>
 #include <span>
 
-#include "base/per_process.h"
 #include "gloo_calls.h"
 #include "shared_group.h"
 
@@ -57,27 +54,6 @@ bool is_message(const c10::FunctionSchema& schema) {
   return schema.name() == "c10d::send" || schema.name().starts_with("c10d::recv");
 }
 
-/// Whether a callback of a DDP hook makes this send or receive, and a backward pass has made one with the same peer and
-/// tag. It notes those of backward passes.
-bool may_race(const c10::OperatorHandle& message, c10d::ProcessGroup& group, const torch::jit::Stack& stack) {
-  constexpr size_t kMaxChannels = 4096;  // A program may use a new tag in each step.
-  struct Channels {
-    std::mutex mutex;
-    std::set<std::string> of_passes;
-  };
-  if (!is_in_backward() && !stops_before_collectives()) return false;
-  std::string channel = c10::str(message.schema().name(), ' ', group.getGroupName());
-  for (const c10::IValue& argument : std::span(stack).last(message.schema().arguments().size())) {
-    if (argument.isInt()) channel += c10::str(' ', argument.toInt());
-  }
-  auto& channels = per_process<Channels>();
-  const std::lock_guard lock(channels.mutex);
-  if (stops_before_collectives()) return channels.of_passes.contains(channel);
-  if (channels.of_passes.size() >= kMaxChannels) channels.of_passes.clear();
-  channels.of_passes.insert(std::move(channel));
-  return false;
-}
-
 /// A call's work is its last result.
 void note_if_gloos(c10d::ProcessGroup& group, const c10::FunctionSchema& schema, const torch::jit::Stack& results) {
   if (group.getBackend(c10::DeviceType::CPU)->getBackendName() != "gloo") return;
@@ -95,9 +71,7 @@ void dispatch_and_note(const c10::OperatorHandle& operation, c10::DispatchKeySet
   // Other devices, and the fake tensors of a compiler, do not reach the backend for CPUs.
   const bool is_on_cpu = keys.highestBackendKey() == c10::BackendComponent::CPUBit;
   // Here it comes before another backend, and before PyTorch's debugging wrapper, which communicates too.
-  const bool is_ordered =
-      group && is_on_cpu && (!is_message(operation.schema()) || may_race(operation, *group, *stack));
-  before_a_collective(is_ordered ? group->getGroupName() : "");
+  before_a_collective(group && is_on_cpu && !is_message(operation.schema()) ? group->getGroupName() : "");
   const uint64_t calls_before = SharedGroup::calls_of_this_thread();
   try {
     constexpr c10::DispatchKeySet kLater(c10::DispatchKeySet::FULL_AFTER, c10::DispatchKey::BackendSelect);
