@@ -336,7 +336,7 @@ def wait_with_a_timeout(on_a_worker):
 
     def give_up(work):
         list(iter(work.get_future().done, True))
-        with pytest.raises(dist.DistBackendError, match="timeout of 0.2 s"):
+        with pytest.raises(dist.DistBackendError, match="the wait's timeout of"):
             work.wait(timedelta(seconds=0.2))
         may_end.set()
 

@@ -156,7 +156,7 @@ def receive_unasked_during_handlers(is_contiguous):
         before = grid.clone()
         for _ in range(2):  # Rank 1 sends between these.
             dist.barrier()
-        time.sleep(0.2)
+        time.sleep(1)
         assert grid.equal(before), (kept, way)
         if ways[way]:
             ways[way]()
