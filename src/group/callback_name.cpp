@@ -12,12 +12,14 @@ namespace taketurns::collective {
 class Turn {
  public:
   /// The last of both, or else the one just before `next`.
-  Turn(const GroupState& group, const Turn* next, bool may_call)
+  Turn(const GroupState& group, const Turn* next, CallbackKind kind, bool may_call)
       : queues_(next != nullptr ? next->queues_ : std::array{own_queue(), group.callbacks}),
         census_(next != nullptr ? next->census_ : group.census),
         source_(next != nullptr ? next->source_ : group.source.load()),
         is_counted_(may_call),
-        stems_from_notification_(next != nullptr ? next->stems_from_notification_ : !may_call) {
+        stems_from_notification_(next != nullptr ? next->stems_from_notification_ : !may_call),
+        place_in_(kind == CallbackKind::of_collective ? group.callbacks : nullptr),
+        is_place_overtaken_(next != nullptr && next->is_overtaken_in(place_in_)) {
     std::list<Turn*> nodes(queues_.size(), this);
     if (next != nullptr) {
       const std::lock_guard lock(next->mutex_);
@@ -73,11 +75,19 @@ class Turn {
         (*earlier)->overtaken_in_.insert(called.callbacks);
       }
     }
-    const std::lock_guard lock(mutex_);
-    return bits | (overtaken_in_.contains(called.callbacks) ? Caller::kOvertaken : 0);
+    return bits | (is_overtaken_in(called.callbacks) ? Caller::kOvertaken : 0);
   }
 
  private:
+  /// A queue stands for its group, whose address may be reused.
+  using GroupKey = std::shared_ptr<CallbackQueue>;
+
+  /// The calls of a callback with a place count as made when it was attached, whenever it runs.
+  bool is_overtaken_in(const GroupKey& group) const {
+    const std::lock_guard lock(mutex_);
+    return group == place_in_ ? is_place_overtaken_ : overtaken_in_.contains(group);
+  }
+
   const CallbackQueue* thread() const { return queues_[0].get(); }
 
   static std::shared_ptr<CallbackQueue> own_queue() {
@@ -92,9 +102,10 @@ class Turn {
   CallbackSource source_;
   bool is_counted_;
   bool stems_from_notification_;
+  GroupKey place_in_;  // It is null unless the callback follows a collective.
+  bool is_place_overtaken_;
   mutable std::mutex mutex_;
-  std::set<std::shared_ptr<CallbackQueue>>
-      overtaken_in_;  // These stand for their groups, whose addresses may be reused.
+  std::set<GroupKey> overtaken_in_;
 };
 
 namespace {
@@ -176,7 +187,7 @@ std::function<void()> named_callback(const std::shared_ptr<GroupState>& group, C
   if (!group->home.is_current()) return action;
   const Name name = next_name(group, kind);
   const Turn* const parent = Running::current != nullptr ? Running::current->turn.get() : nullptr;
-  auto turn = std::make_shared<Turn>(*group, parent, name.may_call);
+  auto turn = std::make_shared<Turn>(*group, parent, kind, name.may_call);
   return [name, turn = std::move(turn), action = std::move(action)]() mutable {
     Running running(name, std::move(turn));
     action();

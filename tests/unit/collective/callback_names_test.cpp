@@ -283,6 +283,23 @@ TEST_F(CallbackNames, AgreeIfEveryRankRunsTheSecondFirst) {
   }
 }
 
+// Only rank 0 begins its second chain while the first one's last callback, which has a place, has yet to run.
+TEST_F(CallbackNames, AgreeThoughAPlacedStepOfAChainIsOvertakenOnOneRank) {
+  const auto begin_chain = [&](int rank, int index) {
+    const Operation receive = others[rank]->receive({}, 1 - rank);
+    receive.on_done([this, rank, index] { group(rank).barrier().on_done(sums[rank][index].in(group(rank))); });
+    others[1 - rank]->send({}, rank);
+    receive.wait();
+  };
+  std::jthread([&] {
+    for (const int index : {0, 1}) begin_chain(0, index);
+  }).join();
+  for (const int index : {0, 1}) {
+    begin_chain(1, index);
+    for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][index].result(), 2);
+  }
+}
+
 TEST_F(CallbackNames, AgreeWhetherOrNotTheOperationWasDone) {
   const Operation receive = group(0).receive({}, 1);
   receive.on_done(sums[0][0].in(group(0)));
