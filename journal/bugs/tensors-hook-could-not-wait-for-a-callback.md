@@ -18,7 +18,7 @@ If it has a group of its own, it watches between the hooks too. There only a wai
 
 ## Cost
 
-The first such wait takes 3 s. A bare lock or a polling loop between the hooks is **still open**, and so is a callback that shares its group.
+The first such wait takes 3 s. A bare lock or a polling loop between the hooks is **still open**, and so is a callback that shares its group, or uses one of Gloo. The last ran until [Gloo's sums were held](hooks-callback-swapped-gloos-sums.md), which was kept since it ends a wrong answer.
 
 ## Test
 
