@@ -63,7 +63,7 @@ These are late bursts on fresh seeds from 21001, before the fix for [longer rout
 One cluster, 21009, ran at 1.36 for 1.23 and accounts for most of that difference. It was not traced. The other rows of the scorecard were within 3% on 12 seeds, or faster.
 
 A tester had seen 11% to 15% of bursts late for jobs that change their size on a buffer of 1 ms, against 1% to 4% in 0.4. That did not repeat.
-On real sockets, 2 of 483 were late in three runs of four such cases, and 2 of 502 in 0.4. Counting the laggard's pace moved the three simulated families by under 20 bursts each, in both directions.
+On real sockets, 2 of 484 were late in three runs of four such cases, and 2 of 499 in 0.4. Counting the laggard's pace moved the three simulated families by under 20 bursts each, in both directions.
 
 All of `tests/reproducers/sharing` ran once on four reserved cores of a busy machine. Two scripts ended otherwise than listed:
 

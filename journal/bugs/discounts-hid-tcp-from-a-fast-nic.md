@@ -27,7 +27,7 @@ The first three apply only to a flow that was told its NIC's rate and has not ye
 | None | 19% | 162 |
 | No discount for a long path | 10% | 192, with an error of 26 |
 | Nor for the overflows of a start | 1.6% | 357 |
-| Only the latter | 13% | |
+| Only the latter | 12% | |
 | A flow does not learn the link within 0.3 s of an overflow | 7% | 240 |
 | That, and no discount for a long path | 4% | |
 
