@@ -69,3 +69,8 @@ All of `tests/reproducers/sharing` ran once on four reserved cores of a busy mac
 
 - `guard-takes-default-jobs-for-tcp` had one late burst of 139, and one of 131 on a later build. Release 0.4 has one of 121 under the same judge, so it is listed as open, and fails if a tenth are late.
 - `tcp-starves-jobs-that-state-a-fast-nic` [had become worse](bugs/discounts-hid-tcp-from-a-fast-nic.md).
+
+Two more passed then, and failed in later runs:
+
+- `long-route-takes-a-short-routes-share` failed once in seven, by one burst of 34. Its medians are those of 0.4, which passed five runs of five. That burst was not traced.
+- `guard-takes-a-crowd-on-fast-nics-for-tcp` failed 6 of 16 runs that had three cores each, by 1 to 4 bursts. It is now listed as open. Release 0.4 failed its first three runs, by 1 to 6 bursts.

@@ -31,6 +31,9 @@ The first three apply only to a flow that was told its NIC's rate and has not ye
 | A flow does not learn the link within 0.3 s of an overflow | 7% | 240 |
 | That, and no discount for a long path | 4% | |
 
+The second row passed all simulated tests, but its gain did not repeat. In 24 further runs of each build, by turns, 210 of 1,263 bursts were late with it and 208 of 1,346 without.
+So it was not kept, and the other figures from 8 runs are as uncertain. The third row is the best lead, but it doubles the late bursts of `overload`.
+
 ## Test
 
 That script, which is listed as open. It can exit with 4, since it allows a fifth of the bursts to be late.

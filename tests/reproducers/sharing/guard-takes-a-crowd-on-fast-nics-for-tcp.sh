@@ -10,5 +10,5 @@ for name, (size, compute) in traffic.items():
     learned = dict(declare=0) if name in "bde" else {}
     job = net.job(name, name + "2", burst=size * MB, compute=compute, jitter=2, nic=nic, budget=40, stop=16, **learned)
     jobs[job] = size * MB
-judge_each(jobs, 200, buffer=40)
+judge_each(jobs, 200, buffer=40, known=0.1)
 PY
