@@ -15,7 +15,8 @@ A name counts the callbacks that were attached before it, so one rank's first ha
 
 ## Fix
 
-A call says whether a later callback has called the group before it, and the ranks must agree on that. It depends only on the order of the calls, and on no count.
+A call says how many calls later callbacks have made in the group before it, and the ranks must agree on that. It depends only on the order of the calls, and on no earlier callback.
+Calls with a place are not counted, since they run at any time. The count has four bits, so a difference of exactly 16 would pass.
 So the second of two swapped calls fails, whatever the names. Notifications [number their groups apart](listeners-notification-renumbered-the-groups.md), which fails the first call of that script.
 
 ## Still open
@@ -29,9 +30,12 @@ A call from a callback takes a lock for each unfinished callback that it overtak
 
 ## Test
 
-`ShiftedCallbackNames.FailTheSecondOfTwoSwappedSums`. `CallbackNames.AgreeIfEveryRankRunsTheSecondFirst` passed before too.
+`ShiftedCallbackNames.FailTheSecond*`. `CallbackNames.AgreeIfEveryRankRunsTheSecondFirst` passed before too.
 
 ## Tried and failed
+
+The first fix said only whether there had been such a call. The tester of the fixes showed that a third callback, which overtook both, then hid the swap (`groups/third-callback-hides-two-swapped-sums`).
+With the count, none of 3,200 random programs that mix right and wrong orders ended wrongly without an error. In 21 a first sum was wrong before the group failed.
 
 These were dropped on paper, as ways to fail the first call:
 

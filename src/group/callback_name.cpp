@@ -19,11 +19,11 @@ class Turn {
         is_counted_(may_call),
         stems_from_notification_(next != nullptr ? next->stems_from_notification_ : !may_call),
         place_in_(kind == CallbackKind::of_collective ? group.callbacks : nullptr),
-        is_place_overtaken_(next != nullptr && next->is_overtaken_in(place_in_)) {
+        overtakings_of_place_(next != nullptr ? next->overtakings_in(place_in_) : 0) {
     std::list<Turn*> nodes(queues_.size(), this);
     if (next != nullptr) {
       const std::lock_guard lock(next->mutex_);
-      overtaken_in_ = next->overtaken_in_;
+      overtakings_ = next->overtakings_;
     }
     if (is_counted_) {
       const std::lock_guard lock(census_->mutex);
@@ -67,15 +67,17 @@ class Turn {
   /// that was overtaken may yet attach a callback that calls, but such a callback is only ever first of all.
   uint8_t on_call(const GroupState& called) const {
     uint8_t bits = Caller::kFirstOfAll | (stems_from_notification_ ? 0 : Caller::kFirst);
-    for (const auto& queue : queues_) {
-      const std::lock_guard lock(queue->mutex);
-      for (auto earlier = queue->turns.begin(); *earlier != this; ++earlier) {
-        bits &= (*earlier)->stems_from_notification_ ? Caller::kFirst : 0;
-        const std::lock_guard earliers_lock((*earlier)->mutex_);
-        (*earlier)->overtaken_in_.insert(called.callbacks);
+    for (size_t index = 0; index < queues_.size(); ++index) {
+      const std::lock_guard lock(queues_[index]->mutex);
+      for (auto entry = queues_[index]->turns.begin(); *entry != this; ++entry) {
+        Turn& earlier = **entry;
+        bits &= earlier.stems_from_notification_ ? Caller::kFirst : 0;
+        if (called.callbacks == place_in_ || (index > 0 && earlier.thread() == thread())) continue;
+        const std::lock_guard earliers_lock(earlier.mutex_);
+        ++earlier.overtakings_[called.callbacks];
       }
     }
-    return bits | (is_overtaken_in(called.callbacks) ? Caller::kOvertaken : 0);
+    return static_cast<uint8_t>(bits | overtakings_in(called.callbacks) * Caller::kOneOvertaking);
   }
 
  private:
@@ -83,9 +85,11 @@ class Turn {
   using GroupKey = std::shared_ptr<CallbackQueue>;
 
   /// The calls of a callback with a place count as made when it was attached, whenever it runs.
-  bool is_overtaken_in(const GroupKey& group) const {
+  size_t overtakings_in(const GroupKey& group) const {
+    if (group == place_in_) return overtakings_of_place_;
     const std::lock_guard lock(mutex_);
-    return group == place_in_ ? is_place_overtaken_ : overtaken_in_.contains(group);
+    const auto count = overtakings_.find(group);
+    return count != overtakings_.end() ? count->second : 0;
   }
 
   const CallbackQueue* thread() const { return queues_[0].get(); }
@@ -103,9 +107,9 @@ class Turn {
   bool is_counted_;
   bool stems_from_notification_;
   GroupKey place_in_;  // It is null unless the callback follows a collective.
-  bool is_place_overtaken_;
+  size_t overtakings_of_place_;
   mutable std::mutex mutex_;
-  std::set<GroupKey> overtaken_in_;
+  std::map<GroupKey, size_t> overtakings_;
 };
 
 namespace {

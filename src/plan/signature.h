@@ -28,14 +28,15 @@ struct Caller {
   static constexpr uint8_t kPlaced = 2;      // The group has kept a place for it.
   static constexpr uint8_t kFirst = 4;       // It has overtaken no on_done(), and does not stem from a notification.
   static constexpr uint8_t kFirstOfAll = 8;  // It has overtaken no callback of any kind.
-  static constexpr uint8_t kOvertaken = 16;  // A later callback has called this group before it.
   static constexpr uint8_t kOrders = kPlaced | kFirst | kFirstOfAll;
+  /// The other bits count, modulo 16, the calls without a place that later callbacks have made in this group before it.
+  static constexpr uint8_t kOneOvertaking = 16;
 
   bool is_callback() const { return (bits & kCallback) != 0; }
   bool is_in_order_with(Caller other) const { return (bits & other.bits & kOrders) != 0; }
   /// Whether the two ranks' callbacks have called in different orders, whatever their names.
   bool has_swapped_with(Caller other) const {
-    return ((bits ^ other.bits) & kOvertaken) != 0 && (bits & other.bits & kPlaced) == 0;
+    return bits / kOneOvertaking != other.bits / kOneOvertaking && (bits & other.bits & kPlaced) == 0;
   }
   void note_overtaking() { bits &= ~(kFirst | kFirstOfAll); }
 

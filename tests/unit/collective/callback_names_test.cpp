@@ -60,7 +60,7 @@ class CallbackNames : public testing::Test {
     for (const int tag : {0, 1}) group(rank).receive({}, 1 - rank, tag).on_done(sums[rank][tag].in(group(rank)));
   }
 
-  Sum sums[2][2];
+  Sum sums[2][3];
   LocalJob job{FlowTransport::udp, 2};
   std::array<std::optional<Group>, 2> others;
 };
@@ -235,7 +235,7 @@ TEST_F(CallbackNames, TellOneThatANotificationHasAttachedFromALaterOne) {
   expect_refusal([&](int rank, int tag) { group(1 - rank).send({}, rank, tag); });
 }
 
-/// Rank 0 has once attached a callback that started nothing. Both then attach two, and rank 1 runs the second first.
+/// Rank 0 has once attached a callback that started nothing. Both then attach three, and rank 1 runs the second first.
 class ShiftedCallbackNames : public CallbackNames, public testing::WithParamInterface<bool> {
  protected:
   /// The extra one has either shifted the count in one group, or swapped the numbers of two.
@@ -248,6 +248,7 @@ class ShiftedCallbackNames : public CallbackNames, public testing::WithParamInte
       first.wait();
       for (const int tag : {0, 1})
         source(rank, tag).receive({}, 1 - rank, tag).on_done(sums[rank][tag].in(group(rank), tag == 0 ? 1 : 100));
+      group(rank).receive({}, 1 - rank, 2).on_done(sums[rank][2].in(group(rank)));
     });
   }
 
@@ -265,6 +266,14 @@ class ShiftedCallbackNames : public CallbackNames, public testing::WithParamInte
 INSTANTIATE_TEST_SUITE_P(InTwoGroups, ShiftedCallbackNames, testing::Bool());
 
 TEST_P(ShiftedCallbackNames, FailTheSecondOfTwoSwappedSums) {
+  for (const int step : {0, 1}) release(step);
+  for (const int rank : {0, 1})
+    EXPECT_THAT([&] { sums[rank][1 - rank].result(); }, throws_error(ErrorCode::incompatible, "different callbacks"));
+}
+
+TEST_P(ShiftedCallbackNames, FailTheSecondThoughAThirdHasOvertakenBoth) {
+  for (const int rank : {0, 1}) group(1 - rank).send({}, rank, 2);
+  for (const int rank : {0, 1}) EXPECT_EQ(sums[rank][2].result(), 2);
   for (const int step : {0, 1}) release(step);
   for (const int rank : {0, 1})
     EXPECT_THAT([&] { sums[rank][1 - rank].result(); }, throws_error(ErrorCode::incompatible, "different callbacks"));
