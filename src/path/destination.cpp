@@ -66,7 +66,7 @@ void Destination::on_answered(const Address& address) {
   if (std::exchange(answered_, address) != address) tries_others_until_ = Time::min();
   tour_.on_answered(address);
   if (tour_.is_under_way()) {
-    next_move_ = clock_.now() + kVisitTime;  // What the search has tried during a silence was no visit.
+    next_move_ = clock_.now() + time_for_stop();  // What the search has tried during a silence was no visit.
     search_.set_now();
   }
   if (!is_searching() && std::exchange(address_, address) != address) on_moved_();
@@ -116,6 +116,11 @@ bool Destination::vouches(Time opened, Duration patience) {
   return name_.last_ended() >= opened || now - name_.last_began() >= std::min(patience, kPatienceWithKnownResponder);
 }
 
+// If the return fails, the last standby gets the streams. So the receiver has as long as in any other silence.
+Duration Destination::time_for_stop() const {
+  return tour_.ends_at(address_) ? kKeepAddressFor + kHeadStart : kVisitTime;
+}
+
 void Destination::begin_tour() {
   const std::optional<Address> first = tour_.begin();
   if (!first || silent_since_ || is_visiting()) return;
@@ -129,7 +134,7 @@ void Destination::begin_tour() {
 void Destination::continue_tour(Time now) {
   const std::optional<Address> next = tour_.go_on(address_, answered_);
   address_ = next ? next : answered_;
-  if (next) next_move_ = now + kVisitTime;
+  if (next) next_move_ = now + time_for_stop();
 }
 
 void Destination::on_same_responder(const Address& address) {

@@ -79,6 +79,8 @@ class Destination {
   /// The outage goes on, and may spoil a lookup too. So the doubt counts from its end.
   bool doubts_while_silent() const { return silent_since_ && doubted_at_ >= *silent_since_; }
   Duration present_silence() const;
+  /// How long a tour waits for an answer at address().
+  Duration time_for_stop() const;
   void begin_tour();
   void continue_tour(Time now);
   bool is_searching() const;

@@ -25,7 +25,7 @@ std::optional<Address> Tour::begin() {
 }
 
 std::optional<Address> Tour::go_on(const std::optional<Address>& tried, const std::optional<Address>& answered) {
-  const bool has_tried_to_return = tried == home_ && unvisited_.empty();
+  const bool has_tried_to_return = ends_at(tried);
   std::erase_if(unvisited_, [&](const Address& other) { return other == tried || !name_.lists(other); });
   if (!unvisited_.empty()) return unvisited_.front();
   if (answered != home_ && !has_tried_to_return) return home_;
@@ -34,7 +34,7 @@ std::optional<Address> Tour::go_on(const std::optional<Address>& tried, const st
 }
 
 void Tour::on_answered(const Address& address) {
-  if (is_under_way() && address == home_ && unvisited_.empty()) end();
+  if (is_under_way() && ends_at(address)) end();
 }
 
 void Tour::on_lookup() {

@@ -14,6 +14,8 @@ class Tour {
   bool is_under_way() const { return phase_ == Phase::under_way; }
   /// Whether a session at this address is a visit.
   bool is_away_at(const std::optional<Address>& address) const { return is_under_way() && address != home_; }
+  /// Whether trying this address is the return from the last visit.
+  bool ends_at(const std::optional<Address>& address) const { return address == home_ && unvisited_.empty(); }
   bool has_yet_to_visit(const std::optional<Address>& address) const;
 
   /// Plans a tour from `home`, unless one is under way that was planned after `stale`. Both times are values of

@@ -401,6 +401,29 @@ TEST(Tour, GivesEachAddressItsWholeTimeAfterASilence) {
   }
 }
 
+// A receiver is left only after a second of silence, wherever in the tour that begins.
+TEST(Tour, ReturnsToAReceiverThatIsBrieflySilent) {
+  for (Duration delay = 0ms; delay < 1500ms; delay += 50ms) {
+    struct History : NamedPeer {
+      explicit History(Duration delay) {
+        const Sink& sink = b.open_sink(kDurable);
+        SendStream& sender = open_by_name(kDurable);
+        EXPECT_NE(time_to_deliver(sender, sink), kForever);
+        addresses_.push_back(c_.host.address());
+        c_.open_sink(kDurable);
+        a.host.pause();
+        bed.run_for(4s);
+        a.host.resume();
+        bed.run_for(delay);
+        b.host.pause();
+        bed.run_for(950ms);
+        b.host.resume();
+        EXPECT_NE(time_to_deliver(sender, sink), kForever) << to_string(delay);
+      }
+    } history(delay);
+  }
+}
+
 TEST_F(PeerIdentity, ATourThatAFailoverBrokeOffDoesNotComeBack) {
   SendStream& sender = attach();
   bed.run_for(100ms);
