@@ -105,11 +105,13 @@ bool has_let_down(const Rank& other, const Rank& rank) {
   });
 }
 
-/// Follows a rank's failure back to the first rank that gave up. One that has exited with 0 had only finished.
+/// Follows a rank's failure back to the first rank that gave up. One that has exited with 0 had only finished, and
+/// one with a failed call on record is a later victim.
 size_t origin_of_failure(const Job& job, size_t victim) {
   for (std::set<size_t> seen{victim};; seen.insert(victim)) {
     const Ranks causes = ranks_where(job, [&](const Rank& rank, size_t index) {
-      return !seen.contains(index) && rank.snapshot->exit_code != 0 && has_let_down(rank, job.ranks[victim]);
+      return !seen.contains(index) && rank.snapshot->exit_code != 0 && !rank.has_failed_call &&
+             has_let_down(rank, job.ranks[victim]);
     });
     if (causes.empty()) return victim;
     victim = *std::ranges::max_element(causes, {}, [&](size_t at) { return job.ranks[at].snapshot->exit_code > 0; });

@@ -232,6 +232,17 @@ TEST_P(Waits, AReceiveFromAnySourceLeadsToTheRankThatLeftWithAnError) {
   EXPECT_THAT(verdict(files), testing::StartsWith("failed"));
 }
 
+TEST_P(Waits, AFailureIsNotFollowedOnToARankWhoseOwnCallHasFailed) {
+  work_until(kStill);
+  for (Snapshot& file : files) std::tie(file.has_ended, file.exit_code) = std::pair(true, 1);
+  files[0].endpoints[0].failure = "rank 1 has left";
+  files[0].endpoints[0].failed = kSampled;
+  files[0].endpoints[0].has_failed_call = true;
+  group(files[0]).failed_peer = 1;
+  group(files[1]).missed.push_back(0);
+  EXPECT_EQ(verdict(files), named("dead", 1));
+}
+
 TEST_P(Waits, AnExcludedProcessHasNoRankInItsSeries) {
   work_until(kStill);
   EXPECT_THAT(telemetry::to_textfile(files[1]), HasSubstr(R"(,rank="1")"));
