@@ -165,6 +165,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [fault-search](fault-search.md) | Search seeded faults in the simulator, and demand a real cause for every failure. | Stands |
 | [independent-check](independent-check.md) | Check the promises on real processes, with no code shared with the other tests. | Stands |
 | [independent-check-0.4](independent-check-0.4.md) | Check changing groups, NICs, both plugins and the status from outside, with directed faults beside random ones. | Stands |
+| [independent-check-0.5](independent-check-0.5.md) | The rig found no loss, wrong answer or crash in release 0.5, under 1,735 faults. | Stands |
 | [ci](ci.md) | Run CI in two phases: all that bears a busy machine, and then the tests in real time. | Stands |
 | [vocabulary](vocabulary.md) | Use the field's terms in the code, each with one meaning. | Stands |
 | [promises](promises.md) | List what release 0.2 promised, with the labels that the bugs and reproducers cite. | A record |
