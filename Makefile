@@ -119,7 +119,6 @@ test-steady-reproducers: everything installed-wheel
 
 lint:
 	@tools/install-packages build test lint
-	$(CONFIGURE) -B $(BUILD) -DTAKETURNS_TESTS=ON
 	tools/lint --all
 
 clean:

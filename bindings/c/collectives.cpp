@@ -59,7 +59,7 @@ taketurns_result run(taketurns_group* handle, taketurns_operation** operation, c
   });
 }
 
-GroupOptions from_c(const taketurns_group_options& given) {
+GroupOptions group_options_of(const taketurns_group_options& given) {
   GroupOptions chosen{
       .rank = given.rank, .all_listening = given.all_listening, .trust_closed_ports = !given.ignore_closed_ports};
   for (int rank = 0; rank < given.size; ++rank) {
@@ -79,7 +79,7 @@ GroupOptions from_c(const taketurns_group_options& given) {
 taketurns_result taketurns_group_open_sized(size_t options_size, taketurns_group_endpoint* endpoint,
                                             const taketurns_group_options* options, taketurns_group** group) {
   return create(group, [&] {
-    GroupOptions chosen = from_c(read_options(options, options_size));
+    GroupOptions chosen = group_options_of(read_options(options, options_size));
     return new taketurns_group{Group(required(endpoint, "endpoint")->endpoint, std::move(chosen))};
   });
 }
@@ -105,7 +105,7 @@ taketurns_result taketurns_group_grow(taketurns_group* group, int newcomers, dou
 taketurns_result taketurns_group_join_sized(size_t options_size, taketurns_group_endpoint* endpoint,
                                             const taketurns_group_options* options, taketurns_group** group) {
   return create(group, [&] {
-    GroupOptions chosen = from_c(read_options(options, options_size));
+    GroupOptions chosen = group_options_of(read_options(options, options_size));
     return new taketurns_group{Group::join(required(endpoint, "endpoint")->endpoint, std::move(chosen))};
   });
 }

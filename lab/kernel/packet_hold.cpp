@@ -5,8 +5,8 @@
 #include <linux/ip.h>
 #include <linux/netfilter.h>
 #include <linux/netfilter/nfnetlink_queue.h>
-#include <linux/tcp.h>
 #include <linux/udp.h>
+#include <netinet/tcp.h>
 
 #include <array>
 
@@ -17,7 +17,7 @@ namespace {
 
 constexpr uint32_t kHeaderBytes = sizeof(iphdr) + sizeof(tcphdr);
 constexpr size_t kMaxMessage = 256;
-constexpr int kSocketBuffer = 32 << 20;
+constexpr int kNetlinkBuffer = 32 << 20;
 constexpr const char* kUnavailable = "polled links need netfilter's NFQUEUE; try --links tbf";
 
 template <class Value>
@@ -44,7 +44,7 @@ PacketHold::PacketHold(const NetworkNamespace& space) {
   socket_ =
       Descriptor(checked(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_NETFILTER), kUnavailable));
   for (const int option : {SO_RCVBUF, SO_RCVBUFFORCE}) {  // The second needs privilege.
-    setsockopt(socket_.get(), SOL_SOCKET, option, &kSocketBuffer, sizeof kSocketBuffer);
+    setsockopt(socket_.get(), SOL_SOCKET, option, &kNetlinkBuffer, sizeof kNetlinkBuffer);
   }
   checked(setsockopt(socket_.get(), SOL_NETLINK, NETLINK_NO_ENOBUFS, &on, sizeof on), kUnavailable);
   const uint32_t whole_batches = htonl(NFQA_CFG_F_GSO);

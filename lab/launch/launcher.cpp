@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "base/diagnostics.h"
+#include "base/real_now.h"
 #include "kernel/kernel_fabric.h"
 #include "launch/demand.h"
 #include "launch/progress_line.h"
@@ -23,8 +24,6 @@ using namespace std::chrono_literals;
 constexpr Duration kPollPeriod = 50ms;
 /// How much faster one host's clock may run than another's.
 constexpr double kMaxDrift = 100e-6;
-
-Time real_now() { return std::chrono::steady_clock::now(); }
 
 /// A hash of everything that the hosts must agree on.
 uint64_t fingerprint(const Scenario& scenario, const RunOptions& options, const Placement& placement, size_t hosts) {

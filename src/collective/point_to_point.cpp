@@ -19,7 +19,7 @@ constexpr size_t kMaxUnreceivedEagerBytes = 4 << 20;
 /// A rendezvous is cut into pieces that are well within a stream's limit on one message.
 constexpr size_t kMaxPieceBytes = 64 << 20;
 /// See Channels::remind(). It is long, since a spare receive may stay posted for ever.
-constexpr Duration kReminderInterval = std::chrono::milliseconds(800);
+constexpr Duration kReceiveReminder = std::chrono::milliseconds(800);
 
 template <class Buffer, class Action>
 void for_each_piece(Buffer buffer, Action action) {
@@ -60,7 +60,7 @@ PointToPoint::Pending PointToPoint::pending(int peer, int tag, ElementType type,
   ++activity_;
   timer_.fire_by(transport_.awake() + completion.timeout - Membership::inquiry_lead(completion.timeout));
   timer_.fire_by(transport_.awake() + WaitReporter().time_left({}));
-  reminder_timer_.fire_by(transport_.awake() + kReminderInterval);
+  reminder_timer_.fire_by(transport_.awake() + kReceiveReminder);
   return {peer, tag, type, std::move(completion), {}, {}, transport_.now() - transport_.awake()};
 }
 
@@ -323,7 +323,7 @@ void PointToPoint::remind_peers() {
     const auto send = sends_.lower_bound({rank, 0});
     const bool is_awaited =
         posted_.has(rank) || !peer.rendezvous_receives.empty() || (send != sends_.end() && send->second.peer == rank);
-    if (is_awaited) reminder_timer_.fire_by(transport_.awake() + kReminderInterval);
+    if (is_awaited) reminder_timer_.fire_by(transport_.awake() + kReceiveReminder);
     if (!std::exchange(peer.has_spoken, false) && is_awaited) control_.remind(rank);
   }
 }

@@ -7,7 +7,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTimestampError = 5us;
 // Over a shorter time, a small error in the least round trip would look like the largest drift.
-constexpr Duration kMinSpan = 100ms;
+constexpr Duration kMinDriftSpan = 100ms;
 
 }  // namespace
 
@@ -15,7 +15,7 @@ void ClockDrift::add(const Sample& sample, Duration min_round_trip) {
   // A sample that was queued less makes a better reference, and may show that the bounds so far were wrong.
   if (!reference_ || sample.round_trip < reference_->round_trip - kTimestampError) return restart(sample);
   const Seconds span = sample.sent - reference_->sent;
-  if (span < kMinSpan) return;
+  if (span < kMinDriftSpan) return;
   const auto max_queue = [&](const Sample& of) {
     return std::max(of.round_trip - min_round_trip, Duration{}) + kTimestampError;
   };

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kSpan = std::chrono::milliseconds(8);  // A shorter one would measure bunches of acks.
 constexpr double kHeadroom = 1.15;
 // A peak that grows by this much with no long queue was measured while something else held the flows back.
-constexpr double kMinGrowth = 1.1;
+constexpr double kMinPeakGrowth = 1.1;
 // A flow with more of the sending flows' parts than this is nearly alone, and knows its own rate.
 constexpr double kMostShare = 0.9;
 
@@ -21,7 +21,7 @@ void JointRate::on_received(Bytes size, Time now) {
   if (now - began_ < kSpan) return;
   if (!has_paused) {
     const Rate rate = received_ / (now - began_);
-    if (rate > peak_ * kMinGrowth) is_full_ = span_met_queue_;
+    if (rate > peak_ * kMinPeakGrowth) is_full_ = span_met_queue_;
     peak_ = std::max(peak_, rate);
   }
   began_ = now;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/real_now.h"
 #include "durable/digest.h"
 #include "os/background_thread.h"
 
@@ -17,8 +18,6 @@ constexpr size_t kMaxThreads = 16;
 constexpr Duration kClosingTimeout = std::chrono::seconds(3);
 // A read is waited for in steps. One that lasts far longer shows that the process was frozen, which does not count.
 constexpr Duration kWaitStep = std::chrono::milliseconds(100);
-
-Time real_now() { return std::chrono::steady_clock::now(); }
 
 std::optional<Error> storage_error(const std::exception_ptr& failure) {
   try {

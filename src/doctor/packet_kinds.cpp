@@ -18,7 +18,7 @@ constexpr Duration kMaxTime = 5s;
 constexpr double kObviousLoss = 0.05;
 constexpr Duration kRoundInterval = 200us;
 constexpr Duration kAnswerTimeout = 2ms;
-constexpr Duration kLastAnswerTimeout = 200ms;
+constexpr Duration kFinalAnswerTimeout = 200ms;
 constexpr Duration kMaxSlowness = 40ms;
 constexpr Duration kMaxQueue = 500us;
 
@@ -115,7 +115,7 @@ Duration sample(Conversation& conversation, const std::vector<WorkingPort>& port
     std::rotate(round.begin(), round.begin() + 1, round.end());  // No kind is always the last into a short queue.
   }
   const Duration interval = (now() - began) / kinds.sent;
-  await_answers({0, std::numeric_limits<PacketNumber>::max()}, kLastAnswerTimeout);
+  await_answers({0, std::numeric_limits<PacketNumber>::max()}, kFinalAnswerTimeout);
   for (const auto& [number, sent] : unanswered) ++*sent.losses;
 
   if (kinds.sent - kinds.plain_lost < kMinRounds) return interval;

@@ -3,6 +3,7 @@
 #include <cassert>
 #include <utility>
 
+#include "base/real_now.h"
 #include "os/spare_core.h"
 
 namespace taketurns {
@@ -14,8 +15,6 @@ constexpr Duration kPollTime = std::chrono::microseconds(50);
 constexpr Duration kTimeBetweenChecks = std::chrono::milliseconds(100);
 
 thread_local int cores_owned = 0;
-
-Time real_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/despite_exceptions.h"
+#include "base/real_now.h"
 #include "base/steady_condition.h"
 #include "os/background_thread.h"
 #include "os/home_process.h"
@@ -22,8 +23,6 @@ constexpr Duration kMaxReleaseWait = std::chrono::seconds(2);
 constexpr size_t kMaxListedNotices = 4096;
 
 thread_local bool serves_a_list = false;
-
-Time real_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 

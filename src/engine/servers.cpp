@@ -1,5 +1,6 @@
 #include "engine/servers.h"
 
+#include "base/real_now.h"
 #include "os/background_thread.h"
 #include "os/core_claims.h"
 #include "os/spare_core.h"
@@ -11,8 +12,6 @@ namespace {
 constexpr Duration kMaxBackgroundPause = std::chrono::microseconds(500);
 // After sending more than this, the endpoint must listen for Acks.
 constexpr size_t kMaxExchanged = 16 << 10;
-
-Time real_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/despite_exceptions.h"
+#include "base/real_now.h"
 #include "os/background_thread.h"
 
 namespace taketurns {
@@ -18,7 +19,6 @@ thread_local struct {
 // A binding asks whether a call can go through before it makes the call. A thread that keeps asking is waiting.
 constexpr int kMaxReadsInGap = 2;
 
-Time real_now() { return std::chrono::steady_clock::now(); }
 Error closed_error() { return {ErrorCode::cancelled, "the endpoint was closed"}; }
 
 }  // namespace

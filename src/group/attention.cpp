@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/real_now.h"
+
 namespace taketurns::collective {
 namespace {
 
 /// A caller that polls, or waits in slices, is back within this time.
 constexpr Duration kMaxGlanceAway = std::chrono::milliseconds(250);
-
-Time real_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// A rank that has been silent for long gets five probes within this time.
-constexpr Duration kTimeToAnswer = 1s;
+constexpr Duration kProbingTime = 1s;
 /// A flow may first have to find a working path and packet size.
 constexpr Duration kMaxTimeForData = 4s;
 constexpr Duration kCheckInterval = 50ms;
@@ -76,7 +76,7 @@ CutProbes::Verdict CutProbes::judge(int rank, Trial& trial) {
   const Time reached = gossip_.last_reached(rank);
   if (trial.test == Test::answer ? reached > trial.began : received_[rank] && channels_.is_done_with_all(rank))
     return Verdict::passed;
-  if (now >= std::max(trial.began, reached) + kTimeToAnswer + patience)
+  if (now >= std::max(trial.began, reached) + kProbingTime + patience)
     return trial.test == Test::data_if_it_answers ? Verdict::passed : Verdict::failed;
   if (trial.test == Test::answer) return Verdict::open;
 
@@ -87,7 +87,7 @@ CutProbes::Verdict CutProbes::judge(int rank, Trial& trial) {
     trial.request = environment_.lobby.registry().ask_for_data({charter_.id, roster_.rank}, process, rank);
   if (reached <= trial.began) return Verdict::open;
   trial.answering_since = std::min(trial.answering_since, reached);
-  const Duration limit = std::clamp(roster_.silence / 2, kTimeToAnswer, kMaxTimeForData) + 2 * patience;
+  const Duration limit = std::clamp(roster_.silence / 2, kProbingTime, kMaxTimeForData) + 2 * patience;
   return reached >= trial.answering_since + limit ? Verdict::failed : Verdict::open;
 }
 

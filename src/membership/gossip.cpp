@@ -9,7 +9,7 @@ namespace taketurns::collective {
 namespace {
 
 /// So many more ranks are tried for each one in a gap that has not answered within a tick.
-constexpr int kSoughtPerMissing = 4;
+constexpr int kTriedPerSilent = 4;
 constexpr size_t kMaxAwaitedToProbe = 32;
 /// A contact gets one message at a time, so that votes gather while they wait. This is how soon it is looked at again.
 constexpr Duration kLeastRetry = std::chrono::milliseconds(1);
@@ -110,7 +110,7 @@ void Gossip::bridge_gap(int direction) {
     if (has_ended(rank)) continue;
     const Contact& contact = adopt(rank);
     if (contact.is_heard && may_answer(rank)) return;
-    tries += roster_.transport.awake() < contact.adopted + kTick ? -1 : kSoughtPerMissing;
+    tries += roster_.transport.awake() < contact.adopted + kTick ? -1 : kTriedPerSilent;
   }
 }
 

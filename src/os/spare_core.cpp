@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/despite_exceptions.h"
+#include "base/real_now.h"
 #include "os/cpu_quota.h"
 
 namespace taketurns {
@@ -30,8 +31,6 @@ constexpr Duration kQuotaPeriod = 100ms;
 constexpr Duration kTimeBetweenSearchesForQuota = 10s;
 
 thread_local CoreContention contention;
-
-Time real_now() { return std::chrono::steady_clock::now(); }
 
 // The hypervisor and interrupts delay a thread too, but they would do so whether or not it polled.
 bool has_been_switched_out() {

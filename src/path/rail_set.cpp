@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 // A deep buffer or one pause of the peer must not make a dead NIC stall a job for long.
 constexpr Duration kMaxTimeout = 100ms;
 // The waits between probes double up to these. Rails that do not connect are never answered, and get the second.
-constexpr Duration kMaxProbeInterval = 250ms;
+constexpr Duration kMaxRailProbeInterval = 250ms;
 constexpr Duration kMaxUntriedInterval = 2s;
 constexpr int kMaxDoublings = 16;
 // Later probes of a silent rail go only with other packets, so an idle flow stays idle.
@@ -212,7 +212,7 @@ Duration RailSet::timeout() const {
 
 Time RailSet::probe_due(const Member& member) const {
   if (member.probes == 0) return Time::min();
-  const Duration longest = std::max(member.carrier ? kMaxProbeInterval : kMaxUntriedInterval, timeout());
+  const Duration longest = std::max(member.carrier ? kMaxRailProbeInterval : kMaxUntriedInterval, timeout());
   return member.last_probe + std::min(timeout() * (1 << std::min(member.probes - 1, kMaxDoublings)), longest);
 }
 

@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "base/despite_exceptions.h"
+#include "base/real_now.h"
 #include "crypto/system_crypto.h"
 #include "os/background_thread.h"
 #include "peers/witness_handshake.h"
@@ -42,8 +43,6 @@ constexpr size_t kMaxPeers = 65'536;
 /// A connection that brings more warnings than this proves nothing.
 constexpr size_t kMaxWarnings = 4096;
 constexpr std::array kSignings{Signing::signed_segments, Signing::plain};
-
-Time real_now() { return std::chrono::steady_clock::now(); }
 
 size_t quarter_of_descriptors() {
   rlimit limit{};

@@ -19,7 +19,7 @@ constexpr Duration kReconnectAfter = 100ms;
 constexpr Duration kUnusedLife = 5s;
 constexpr Duration kMaxWaitForName = 8s;
 // If no stream has had an Answer for this long, the name's other addresses are tried.
-constexpr Duration kReviewInterval = 1s;
+constexpr Duration kNameReviewInterval = 1s;
 // A visit ends after this long if its session is being answered, since its inquiries have then been heard.
 constexpr Duration kTimeForInquiries = 500ms;
 // The heartbeats of this many streams fill a few packets.
@@ -201,14 +201,14 @@ void OutboundFlow::try_port(PortIndex port) {
 bool OutboundFlow::may_offer(Duration age, Duration patience) {
   const Time now = context_.clock.now();
   const bool is_vouched_for = name_vouches(now - age, patience);
-  if (session_ == nullptr || age < kReviewInterval) return is_vouched_for;
+  if (session_ == nullptr || age < kNameReviewInterval) return is_vouched_for;
   // An endpoint gets its whole interval once it can be asked.
   const bool is_due = is_vouched_for && now >= next_review_;
-  if (is_due || !is_vouched_for) next_review_ = now + kReviewInterval;
+  if (is_due || !is_vouched_for) next_review_ = now + kNameReviewInterval;
   if (is_due) {
     bool has_answer = false;
     outboxes_.for_each([&](const Outbox& outbox) { has_answer |= outbox.has_answer(); });
-    if (!has_answer) destination_.try_others(2 * kReviewInterval);
+    if (!has_answer) destination_.try_others(2 * kNameReviewInterval);
   }
   return is_vouched_for;
 }
@@ -322,7 +322,7 @@ void OutboundFlow::begin(FlowSession& session, FlowTransport transport, const No
   hello_schedule_.reset();
   if (std::exchange(responder_, responder) != responder) destination_.on_new_responder(session.peer(), responder);
   destination_.on_answered(session.peer());
-  next_review_ = context_.clock.now() + (destination_.is_visiting() ? kTimeForInquiries : kReviewInterval);
+  next_review_ = context_.clock.now() + (destination_.is_visiting() ? kTimeForInquiries : kNameReviewInterval);
   outboxes_.for_each([](Outbox& outbox) { outbox.on_new_session(); });
   closed_senders_.repeat_soon();
   if (!unanswered_note_.empty()) send_note(asked_, std::exchange(unanswered_note_, {}));

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/real_now.h"
 #include "sockets/host_interfaces.h"
 #include "sockets/socket_address.h"
 
@@ -17,8 +18,6 @@ constexpr Duration kAddressMemory = std::chrono::seconds(1);
 constexpr Duration kSocketInterval = std::chrono::milliseconds(1);
 // Without a limit, a host's memory for links would grow with the square of its ranks.
 constexpr int kMaxLinksMade = 64;
-
-Time real_now() { return std::chrono::steady_clock::now(); }
 
 bool is_ipv4_loopback(const Address& address) { return address.is_ipv4() && address.host[12] == 127; }
 

@@ -1,7 +1,8 @@
 #include "sockets/host_interfaces.h"
 
+#include <net/if.h>
 #include <netinet/in.h>
-// This must follow the C library's header.
+// This must follow the C library's headers.
 #include <linux/if.h>
 
 #include <algorithm>

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/despite_exceptions.h"
+#include "base/real_now.h"
 #include "base/steady_condition.h"
 #include "os/background_thread.h"
 #include "taketurns/units.h"
@@ -22,8 +23,6 @@ constexpr Duration kPromptTime = 50ms;
 constexpr size_t kMaxRunning = 256;
 constexpr size_t kMaxRunningForSlowNames = 32;
 constexpr Duration kSlowTime = 1s;
-
-Time real_now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 

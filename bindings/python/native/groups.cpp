@@ -318,7 +318,7 @@ py::object all_to_all(const ClosableGroup& self, py::handle inputs, py::handle o
   });
 }
 
-py::object send(const ClosableGroup& self, py::handle data, int destination, int tag, bool wait) {
+py::object send_in_group(const ClosableGroup& self, py::handle data, int destination, int tag, bool wait) {
   return self.run(
       wait,
       [&](Loan& loan) {
@@ -329,7 +329,7 @@ py::object send(const ClosableGroup& self, py::handle data, int destination, int
       Pending::Kind::send);
 }
 
-py::object receive(const ClosableGroup& self, py::handle data, std::optional<int> source, int tag, bool wait) {
+py::object receive_in_group(const ClosableGroup& self, py::handle data, std::optional<int> source, int tag, bool wait) {
   if (source == Group::kAnySource)
     throw Error(ErrorCode::invalid_argument, "the source is -1, which is no rank; pass None for any source");
   return self.run(
@@ -482,8 +482,8 @@ void bind_groups(py::module_& module) {
       .def("gather", &gather, "input"_a, "outputs"_a, "root"_a, by_name, wait)
       .def("scatter", &scatter, "inputs"_a, "output"_a, "root"_a, by_name, wait)
       .def("all_to_all", &all_to_all, "inputs"_a, "outputs"_a, by_name, wait)
-      .def("send", &send, "data"_a, "destination"_a, "tag"_a = 0, by_name, wait)
-      .def("receive", &receive, "data"_a, "source"_a = py::none(), "tag"_a = 0, by_name, wait);
+      .def("send", &send_in_group, "data"_a, "destination"_a, "tag"_a = 0, by_name, wait)
+      .def("receive", &receive_in_group, "data"_a, "source"_a = py::none(), "tag"_a = 0, by_name, wait);
   bind_changes(type);
   define_close(
       type, [](ClosableGroup& self) { self.close(); }, "Cancels what is not done, and takes leave of the other ranks.");

@@ -6,7 +6,7 @@ namespace {
 
 /// The last host's process has died, and the others have gone on.
 struct JobWithAVacancy : ElasticJob {
-  explicit JobWithAVacancy(int size, const Cluster& cluster = {}) : ElasticJob(size, 1, 10s, true, cluster) {
+  explicit JobWithAVacancy(int size, const Conditions& cluster = {}) : ElasticJob(size, 1, 10s, true, cluster) {
     pass(1s);
     kill(size - 1);
     pass(2s);

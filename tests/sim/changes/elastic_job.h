@@ -69,7 +69,7 @@ inline std::string check_record(const std::deque<Career>& careers) {
   return "";
 }
 
-struct Cluster {
+struct Conditions {
   int nics = 1;
   int ranks_per_name = 0;  // With this, the ranks are listed by name, so many under each.
 };
@@ -79,7 +79,7 @@ class ElasticJob : public SimulatedJob {
   static constexpr Duration kSilence = 2s;
 
   explicit ElasticJob(int size, uint64_t seed = 1, Duration silence = kSilence, bool tcp_passes = true,
-                      const Cluster& cluster = {})
+                      const Conditions& cluster = {})
       : SimulatedJob(size, seed, {.timeout = 5 * silence, .silence = silence}, tcp_passes, 0, cluster.nics),
         latest_(size) {
     if (const int each = cluster.ranks_per_name; each > 0) {

@@ -54,7 +54,7 @@ class Storm {
         only_kills_(only_kills),
         is_harsh_(is_harsh),
         job(2 + pick(random_.chance(0.2) ? 14 : 6), seed, ElasticJob::kSilence, only_kills || random_.chance(0.8),
-            is_harsh ? Cluster{2, 1 + static_cast<int>(seed % 3)} : Cluster()) {
+            is_harsh ? Conditions{2, 1 + static_cast<int>(seed % 3)} : Conditions()) {
     job.count = random_.chance(0.2) ? 20'000 : 16;
     job.pause = 200ms;
     job.pass(1s);

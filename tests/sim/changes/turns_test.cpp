@@ -7,7 +7,7 @@ namespace taketurns::collective {
 namespace {
 
 constexpr int kJobs = 3;
-constexpr int kRanks = 4;
+constexpr int kWidth = 4;
 constexpr size_t kWeights = 250'000;
 constexpr Rate kLinkRate = Rate::bits_per_second(0.25e9);
 constexpr Duration kBuffer = 10ms;
@@ -81,25 +81,25 @@ class Trainer {
 class SharedLink {
  public:
   SharedLink(int jobs, uint64_t seed, Policy policy)
-      : bursts_(static_cast<size_t>(jobs) * kRanks), random_(seed), policy_(policy), crypto_(random_.branch("crypto")) {
+      : bursts_(static_cast<size_t>(jobs) * kWidth), random_(seed), policy_(policy), crypto_(random_.branch("crypto")) {
     for (const Rate rate : {kLinkRate, kLinkRate, Rate::bits_per_second(100e9)})
       fabric_.add_port(Port(rate, kBuffer, 50us, random_));
     tcp_ = {.is_running = [this](const Witness::Card& card) { return card.id != killed_; },
             .has_ended = [this](int, const Witness::Card& card) { return card.id == killed_; }};
     for (int job = 0; job < jobs; ++job) {
       GroupOptions options;
-      for (int rank = 0; rank < kRanks; ++rank) {
+      for (int rank = 0; rank < kWidth; ++rank) {
         options.members.push_back(
             hosts_.emplace_back(fabric_, crypto_, sim::HostOptions(), random_.branch("host", hosts_.size())).address());
       }
       const Duration delay = random_.up_to(kCompute);
-      for (; options.rank < kRanks; ++options.rank)
-        start(job * kRanks + options.rank, [&](Trainer& trainer) { trainer.begin(options, delay); });
+      for (; options.rank < kWidth; ++options.rank)
+        start(job * kWidth + options.rank, [&](Trainer& trainer) { trainer.begin(options, delay); });
     }
   }
 
   /// As the job's second host saw them.
-  const std::vector<Burst>& bursts(size_t job) const { return bursts_[job * kRanks + 1]; }
+  const std::vector<Burst>& bursts(size_t job) const { return bursts_[job * kWidth + 1]; }
 
   void run(size_t iterations) {
     const size_t until = bursts(0).size() + iterations;
@@ -111,7 +111,7 @@ class SharedLink {
   void kill_first_rank() {
     hosts_[0].kill();
     killed_ = 1;
-    for (int host = 1; host < kRanks; ++host)
+    for (int host = 1; host < kWidth; ++host)
       hosts_[host].run([=, this] { processes_[host]->monitor.on_witness_change(); });
   }
 
@@ -170,8 +170,8 @@ Played play(int jobs, uint64_t seed, Policy policy) {
   link.replace_it();
   link.run(15);
   const std::vector<Burst>& own = link.bursts(0);
-  const auto shrunk = std::ranges::find(own, kRanks - 1, &Burst::ranks);
-  const auto grown = std::ranges::find(shrunk, own.end(), kRanks, &Burst::ranks);
+  const auto shrunk = std::ranges::find(own, kWidth - 1, &Burst::ranks);
+  const auto grown = std::ranges::find(shrunk, own.end(), kWidth, &Burst::ranks);
   if (own.end() - grown < 10) throw std::runtime_error("the job did not shrink and grow");
   Played played{{mean_seconds({shrunk + 5, 5}), mean_seconds({grown + 5, 5})}};
   for (int job = 1; job < jobs; ++job) {

@@ -4,10 +4,10 @@
 namespace taketurns::collective {
 namespace {
 
-constexpr Duration kSilence = 3s;
+constexpr Duration kExitSilence = 3s;
 
 struct WarmJob : SimulatedJob {
-  explicit WarmJob(int size) : SimulatedJob(size, 1, {.timeout = kTimeout, .silence = kSilence}) {
+  explicit WarmJob(int size) : SimulatedJob(size, 1, {.timeout = kTimeout, .silence = kExitSilence}) {
     for (int round = 0; round < 2; ++round) {
       all_reduce_except(-1, 10);
       pass(500ms);
@@ -36,7 +36,7 @@ TEST(Exits, FailNobodyWhereverACutBeginsAndThoughTheHostVanishesToo) {
         if (!job.has_succeeded(1)) left = INT_MAX;
         while (!job.outcomes[1].time) job.pass(10us);
         job.hosts[1].kill();
-        job.pass(2 * kSilence);
+        job.pass(2 * kExitSilence);
         for (int rank = 0; rank < size; ++rank) EXPECT_TRUE(job.has_succeeded(rank)) << job.error_of(rank);
       }
     }
@@ -58,7 +58,7 @@ TEST(Exits, FailNoReceiveWhoseSenderSucceededAndVanishedWithItsNetwork) {
         while (!job.outcomes[0].time) job.pass(10us);
         job.passes = [](const sim::Datagram& datagram) { return datagram.from != 0; };
         job.hosts[0].kill();
-        job.pass(2 * kSilence);
+        job.pass(2 * kExitSilence);
         for (const int rank : {0, 1}) EXPECT_TRUE(job.has_succeeded(rank)) << job.error_of(rank);
         EXPECT_EQ(job.data[1], job.data[0]);
       }

@@ -9,10 +9,10 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr Duration kSilence = 2s;
+constexpr Duration kMonitorSilence = 2s;
 
 struct LoggingJob : SimulatedJob {
-  explicit LoggingJob(int size, uint64_t seed = 1, bool tcp_passes = true, Duration silence = kSilence)
+  explicit LoggingJob(int size, uint64_t seed = 1, bool tcp_passes = true, Duration silence = kMonitorSilence)
       : SimulatedJob(size, seed, {.timeout = 120s, .silence = silence}, tcp_passes), losses(size) {
     lingers = true;
     for (int rank = 0; rank < size; ++rank) {
@@ -25,7 +25,7 @@ struct LoggingJob : SimulatedJob {
   }
 
   /// From now on, the calls of these ranks go to a new group of theirs.
-  void open_subgroup(const std::string& name, const std::vector<int>& ranks, Duration silence = kSilence) {
+  void open_subgroup(const std::string& name, const std::vector<int>& ranks, Duration silence = kMonitorSilence) {
     GroupOptions options{.name = name, .silence = silence, .job_ranks = ranks};
     for (const int rank : ranks) options.members.push_back(hosts[rank].address());
     for (const int rank : ranks) {
@@ -56,7 +56,7 @@ TEST(Monitors, TellADeathToRanksThatShareNoGroupWithTheDeadOne) {
   job.pass(1s);
   for (int rank = 0; rank < 8; ++rank) EXPECT_THAT(job.losses[rank], ElementsAre(8)) << rank;
 
-  job.pass(5 * kSilence);
+  job.pass(5 * kMonitorSilence);
   job.send_to(0, 1);
   job.receive_from(3, 0);
   job.pass(1s);
@@ -92,7 +92,7 @@ TEST(Monitors, JudgeEachGroupByItsOwnSilence) {
   LoggingJob job(4);
   job.open_subgroup("patient", {0, 1, 2, 3}, 60s);
   job.hosts[1].pause();
-  job.pass(4 * kSilence);
+  job.pass(4 * kMonitorSilence);
   EXPECT_THAT(job.losses[0], ElementsAre(1));
   job.hosts[1].resume();
   job.all_reduce_except(-1, 10);
@@ -107,7 +107,7 @@ TEST(Monitors, LogNothingOfRanksThatLeaveAndExit) {
     job.refuses = [](int) { return true; };
     for (int rank = 2; rank < job.size(); ++rank) job.after(rank * 37 % 11 * 30ms, [&job, rank] { job.close(rank); });
     for (int look = 0; look < 100; ++look) {
-      job.pass(kSilence / 20);
+      job.pass(kMonitorSilence / 20);
       job.wake_witnesses();
     }
     EXPECT_THAT(job.losses, testing::Each(IsEmpty()));
@@ -159,7 +159,7 @@ class MonitorSearch : public testing::TestWithParam<int> {
     std::set<int> ranks;
     for (uint64_t left = 1 + random.below(job.size()); left > 0; --left)
       ranks.insert(static_cast<int>(random.below(job.size())));
-    const Duration longest = kSilence * 2 / 3;
+    const Duration longest = kMonitorSilence * 2 / 3;
     if (random.chance(0.3)) {
       job.is_cut = [ranks](int from, int to) { return ranks.contains(from) != ranks.contains(to); };
       job.after(random.up_to(longest), [&job] { job.is_cut = [](int, int) { return false; }; });
@@ -180,7 +180,7 @@ class MonitorSearch : public testing::TestWithParam<int> {
       if (fault == 2) job.hosts[rank].pause();
     }
     if (fault == 3) job.is_cut = [victims](int from, int to) { return victims.contains(from) != victims.contains(to); };
-    return fault == 0 && job.tcp.passes ? Duration(1s) : kSilence + 500ms;
+    return fault == 0 && job.tcp.passes ? Duration(1s) : kMonitorSilence + 500ms;
   }
 };
 
@@ -202,7 +202,7 @@ TEST_P(MonitorSearch, EveryRankLogsEachLossOnceAndInTimeAndNoOther) {
     job.expect_sums(10);
     ASSERT_THAT(job.losses, testing::Each(IsEmpty()));
 
-    for (const Duration time : {strike(job, victims, fault), 2 * kSilence}) {
+    for (const Duration time : {strike(job, victims, fault), 2 * kMonitorSilence}) {
       job.pass(time);
       for (int rank = 0; rank < job.size(); ++rank)
         ASSERT_EQ(victims.contains(rank) ? victims : job.losses[rank], victims) << rank << " " << to_string(time);

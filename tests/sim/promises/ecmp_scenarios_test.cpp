@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 
 constexpr size_t kThreads = 4;
 
-struct Case {
+struct EcmpCase {
   std::string_view name;
   std::string_view duration;  // Shorter than the file's, to keep the test quick.
   double most_slowdown;
@@ -44,24 +44,24 @@ struct Case {
   }
 };
 
-std::ostream& operator<<(std::ostream& out, const Case& scenario) {
+std::ostream& operator<<(std::ostream& out, const EcmpCase& scenario) {
   for (const char letter : scenario.name) out << (letter == '-' ? '_' : letter);
   return out;
 }
 
-class EcmpScenario : public testing::TestWithParam<Case> {};
+class EcmpScenario : public testing::TestWithParam<EcmpCase> {};
 
 TEST_P(EcmpScenario, TakesTurnsWithinTheBound) { EXPECT_LE(GetParam().play({}, kThreads), GetParam().most_late); }
 
 INSTANTIATE_TEST_SUITE_P(, EcmpScenario,
-                         testing::Values(Case{"rack-ecmp", "12s", 1.06}, Case{"busy-pod", "10s", 1.11},
-                                         Case{"crowded-pod", "10s", 1.30, 1}),
+                         testing::Values(EcmpCase{"rack-ecmp", "12s", 1.06}, EcmpCase{"busy-pod", "10s", 1.11},
+                                         EcmpCase{"crowded-pod", "10s", 1.30, 1}),
                          testing::PrintToStringParamName());
 
 // No run should have more than one late burst, but they have up to four. The limit on their sum keeps that from
 // growing.
 TEST(EcmpMesh, TakesTurnsWithinTheBound) {
-  const Case mesh{"mesh-200", "10s", 1.23, 1};
+  const EcmpCase mesh{"mesh-200", "10s", 1.23, 1};
   std::vector<std::future<size_t>> runs;
   for (const uint64_t seed : seeds(10)) {
     if (runs.size() >= kThreads) runs[runs.size() - kThreads].wait();

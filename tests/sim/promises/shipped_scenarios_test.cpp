@@ -8,18 +8,18 @@
 namespace taketurns {
 namespace {
 
-struct Case {
+struct ShippedCase {
   std::string_view name;
   double most_slowdown;
   bool is_saturated = false;  // The link never idles under either policy, so no schedule could gain.
 };
 
-std::ostream& operator<<(std::ostream& out, const Case& scenario) {
+std::ostream& operator<<(std::ostream& out, const ShippedCase& scenario) {
   for (const char letter : scenario.name) out << (letter == '-' ? '_' : letter);
   return out;
 }
 
-class ShippedScenario : public testing::TestWithParam<Case> {};
+class ShippedScenario : public testing::TestWithParam<ShippedCase> {};
 
 TEST_P(ShippedScenario, KeepsAllFourPromises) {
   const JudgedRun fair(shipped_scenario(GetParam().name, {.policy = LabPolicy::fair}));
@@ -36,10 +36,11 @@ TEST_P(ShippedScenario, KeepsAllFourPromises) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, ShippedScenario,
-                         testing::Values(Case{"two-jobs", 1.04}, Case{"four-jobs", 1.03}, Case{"tight-gap", 1.03},
-                                         Case{"three-bottlenecks", 1.04}, Case{"mice-and-elephants", 1.11},
-                                         Case{"overload", 1.99, true}, Case{"relaunch", 1.03}, Case{"outages", 1.03},
-                                         Case{"rack-scale", 1.04}),
+                         testing::Values(ShippedCase{"two-jobs", 1.04}, ShippedCase{"four-jobs", 1.03},
+                                         ShippedCase{"tight-gap", 1.03}, ShippedCase{"three-bottlenecks", 1.04},
+                                         ShippedCase{"mice-and-elephants", 1.11}, ShippedCase{"overload", 1.99, true},
+                                         ShippedCase{"relaunch", 1.03}, ShippedCase{"outages", 1.03},
+                                         ShippedCase{"rack-scale", 1.04}),
                          testing::PrintToStringParamName());
 
 TEST(NicFailures, StallNoJobAndBreakNoPromise) {

@@ -6,7 +6,7 @@ namespace {
 
 using testing::HasSubstr;
 
-const StreamOptions kHasty{.timeout = 3s};
+const StreamOptions kImpatient{.timeout = 3s};
 
 /// `a` has sent `b` a message, and flushes.
 class Deadlock : public testing::Test, protected TwoMachines {
@@ -31,8 +31,8 @@ class Deadlock : public testing::Test, protected TwoMachines {
     return bed.run_until([&] { return sender.state() == state; }, 30s) != kForever;
   }
 
-  ReceiveStream& receiver = b.open_receiver({kHasty});
-  SendStream& sender = a.open_sender(b, kHasty);
+  ReceiveStream& receiver = b.open_receiver({kImpatient});
+  SendStream& sender = a.open_sender(b, kImpatient);
 };
 
 TEST_F(Deadlock, OfAFlushAndAReceiveStalls) {
@@ -81,7 +81,7 @@ TEST_F(Deadlock, IsNoneIfThatStreamHasAThreadOfItsOwn) {
 TEST_F(Deadlock, OfAReplyThatIsFlushedBeforeTheRequestIsCommittedStalls) {
   receiver.receive();
   a.open_receiver({}, "reply");
-  SendStream& reply = b.open_sender(a, kHasty, "reply");
+  SendStream& reply = b.open_sender(a, kImpatient, "reply");
   reply.send({messages[0]});
   flush(sender);
   flush(reply);

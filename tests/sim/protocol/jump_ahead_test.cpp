@@ -7,7 +7,7 @@
 namespace taketurns {
 namespace {
 
-const StreamOptions kHasty{.durable = true, .timeout = 3s, .seekable = true};
+const StreamOptions kJumping{.durable = true, .timeout = 3s, .seekable = true};
 
 /// The sender goes on from a place beyond its saved cursor, so its own digests do not link its history to what follows.
 /// The parameter says whether it gets there by a seek.
@@ -25,8 +25,8 @@ class JumpAhead : public DeliveredStream, public testing::WithParamInterface<boo
   void begin_a_run(ByteSpan record, size_t count) {
     wipe(a);
     wipe(b);
-    sink = &b.open_sink(kHasty);
-    sender = &a.open_sender(b, kHasty);
+    sink = &b.open_sink(kJumping);
+    sender = &a.open_sender(b, kJumping);
     deliver(record, count);
   }
   /// The state is from after five old records, and the receiver has six of these.
@@ -40,7 +40,7 @@ class JumpAhead : public DeliveredStream, public testing::WithParamInterface<boo
     }
     const Cursor place = sender->acknowledged();
     replace_disk(a, backup);
-    StreamOptions options = kHasty;
+    StreamOptions options = kJumping;
     if (!GetParam()) options.resume_from = place;
     sender = &a.open_sender(b, options);
     bed.run_for(100ms);
@@ -99,7 +99,7 @@ class ReceiverJumpsAhead : public JumpAhead {
   /// The receiver restarts, and takes these messages without a commit. Returns their ends.
   std::vector<Cursor> hand_over(ByteSpan record, size_t count) {
     b.restart();
-    last_receiver = &b.open_receiver({kHasty});
+    last_receiver = &b.open_receiver({kJumping});
     for (size_t index = 0; index < count; ++index) sender->send({record});
     std::vector<Cursor> ends;
     bed.run_until([&] {
@@ -130,7 +130,7 @@ TEST_P(ReceiverJumpsAhead, LeavesNoCommitOfOtherBytesOnceItsSenderShowsThatItsSt
 TEST_P(ReceiverJumpsAhead, KeepsItsCommitsAfterAKillBeforeACommit) {
   begin_a_run(kOld, 5);
   b.restart();
-  ReceiveStream& receiver = b.open_receiver({kHasty});
+  ReceiveStream& receiver = b.open_receiver({kJumping});
   sender->send({kOld});
   bed.run_for(1s);
   const Cursor place = receiver.receive().value().end;
@@ -184,7 +184,7 @@ TEST_P(ReceiverJumpsAhead, KeepsNoMessageOfAnotherRunBesideLaterOnes) {
   wipe(a);
   if (GetParam()) {
     b.restart();
-    b.open_sink(kHasty);
+    b.open_sink(kJumping);
   }
   rerun(kOld, 3);
   EXPECT_EQ(sender->acknowledged(), Cursor{});
@@ -245,7 +245,7 @@ TEST_P(ReceiverJumpsAhead, OpenBugForgetsItsMessagesEndsInKillsBehindABacklog) {
     EXPECT_TRUE(receiver.has_message());
   }
   b.restart();
-  b.open_sink(kHasty);
+  b.open_sink(kJumping);
   wipe(a);
   rerun(kOld, 500);
   expect_known_fault(sender->acknowledged().messages != 500, "a repeated step is not acknowledged");
@@ -268,7 +268,7 @@ TEST_P(ReceiverJumpsAhead, OpenBugForgetsItsMessagesEndsInKillsBehindOtherBacklo
       ASSERT_TRUE(receiver.has_message());
     }
     b.restart();
-    b.open_sink(kHasty);
+    b.open_sink(kJumping);
     wipe(a);
     rerun(kOld, 500);
     expect_known_fault(sender->acknowledged().messages != 500, "a repeated step is not acknowledged");
@@ -346,7 +346,7 @@ TEST_P(ReceiverJumpsAhead, KeepsItsCommitsForASendersBackupFromBeforeItLostItsSt
   wipe(a);
   rerun(kOld, 5);
   b.restart();
-  ReceiveStream& receiver = b.open_receiver({kHasty});
+  ReceiveStream& receiver = b.open_receiver({kJumping});
   sender->send({kOld});
   bed.run_for(1s);
   const Cursor place = receiver.receive().value().end;

@@ -6,8 +6,8 @@
 namespace taketurns {
 namespace {
 
-enum class Loss : uint8_t { none, reboot, restore, wipe };
-constexpr std::array kLosses{Loss::none, Loss::reboot, Loss::restore, Loss::wipe};
+enum class StateLoss : uint8_t { none, reboot, restore, wipe };
+constexpr std::array kLosses{StateLoss::none, StateLoss::reboot, StateLoss::restore, StateLoss::wipe};
 
 class Lease : public DeliveredStream {
  protected:
@@ -16,10 +16,10 @@ class Lease : public DeliveredStream {
     for (Machine* machine : {&a, &b, &other}) wipe(*machine);
     deliver_all(options);
   }
-  static void restart_after(Loss loss, Machine& machine, const sim::SimulatedDisk::Files& backup) {
-    if (loss == Loss::restore) return replace_disk(machine, backup);
-    if (loss == Loss::reboot) machine.host.lose_power();
-    loss == Loss::wipe ? wipe(machine) : machine.restart();
+  static void restart_after(StateLoss loss, Machine& machine, const sim::SimulatedDisk::Files& backup) {
+    if (loss == StateLoss::restore) return replace_disk(machine, backup);
+    if (loss == StateLoss::reboot) machine.host.lose_power();
+    loss == StateLoss::wipe ? wipe(machine) : machine.restart();
   }
   /// Has the sender catch up, and returns how long it takes until one more message is acknowledged.
   Duration deliver_more() {
@@ -55,7 +55,7 @@ class Lease : public DeliveredStream {
 
 // Each step follows the last at once, so the sleeper is frozen for as short a time as can be.
 TEST_F(Lease, SenderThatWakesIsFencedWhateverTheReceiverHasForgotten) {
-  for (const Loss loss : kLosses) {
+  for (const StateLoss loss : kLosses) {
     for (const Duration backup_after : {0s, 10s}) {
       SCOPED_TRACE(testing::Message() << static_cast<int>(loss) << ' ' << to_string(backup_after));
       start_afresh();
@@ -81,7 +81,7 @@ TEST_F(Lease, SenderThatWakesIsFencedWhateverTheReceiverHasForgotten) {
 }
 
 TEST_F(Lease, ReceiverThatWakesIsFencedWhateverTheSenderHasForgotten) {
-  for (const Loss loss : kLosses) {
+  for (const StateLoss loss : kLosses) {
     SCOPED_TRACE(static_cast<int>(loss));
     start_afresh();
     b.host.pause();
@@ -158,7 +158,7 @@ TEST_F(Lease, OpenBugTwoEndsThatWereBothReplacedServeEachOther) {
 
 TEST_F(Lease, SuccessorThatIsStillThereComesBeforeAPredecessorThatWasCutOff) {
   for (const bool had_attached : {false, true}) {
-    for (const Loss loss : kLosses) {
+    for (const StateLoss loss : kLosses) {
       for (Duration downtime{}; downtime < 4s; downtime = 2 * downtime + 23ms) {
         SCOPED_TRACE(testing::Message() << had_attached << ' ' << static_cast<int>(loss) << ' ' << to_string(downtime));
         const auto [predecessor, backup] = replace_a_sender_that_is_cut_off(had_attached);
@@ -181,7 +181,7 @@ TEST_F(Lease, IdleSuccessorComesFirstAtAnyPhaseOfItsHeartbeat) {
     bed.run_for(idle);
     b.host.kill();
     bed.filter = nullptr;
-    restart_after(Loss::restore, b, backup);
+    restart_after(StateLoss::restore, b, backup);
     sink = &b.open_sink(kAccepting);
     EXPECT_EQ(bed.run_until([sender = predecessor] { return sender->state() == StreamState::flowing; }, 1s), kForever)
         << to_string(idle);
@@ -190,7 +190,7 @@ TEST_F(Lease, IdleSuccessorComesFirstAtAnyPhaseOfItsHeartbeat) {
 
 TEST_F(Lease, PredecessorThatAForgetfulPeerServesEndsWhenItsSuccessorWakes) {
   for (const bool had_attached : {false, true}) {
-    for (const Loss loss : {Loss::restore, Loss::wipe}) {
+    for (const StateLoss loss : {StateLoss::restore, StateLoss::wipe}) {
       for (const Duration freeze : {2s, 6s}) {
         SCOPED_TRACE(testing::Message() << had_attached << ' ' << static_cast<int>(loss) << ' ' << to_string(freeze));
         const auto [predecessor, backup] = replace_a_sender_that_is_cut_off(had_attached);
@@ -327,7 +327,7 @@ TEST_F(Lease, BothEndsOnNewDisksWaitSideBySide) {
 }
 
 TEST_F(Lease, EndThatWasNeverFrozenOutlastsAnyAbsenceOfItsPeer) {
-  for (const Loss loss : kLosses) {
+  for (const StateLoss loss : kLosses) {
     start_afresh();
     const sim::SimulatedDisk::Files backup = b.host.disk().files();
     b.host.kill();

@@ -4,7 +4,7 @@
 namespace taketurns {
 namespace {
 
-const StreamOptions kFromTheStart{.durable = true, .timeout = 1s, .resume_from = Cursor{}};
+const StreamOptions kReplaying{.durable = true, .timeout = 1s, .resume_from = Cursor{}};
 constexpr size_t kSize = 40 << 20;
 
 class LongReplay : public DeliveredStream {
@@ -19,7 +19,7 @@ class LongReplay : public DeliveredStream {
     delivered = sender->acknowledged();
     a.restart();
   }
-  void reopen() { sender = &a.open_sender(b, kFromTheStart); }
+  void reopen() { sender = &a.open_sender(b, kReplaying); }
   /// Makes passes until the queue has its digest. Returns how many.
   int count_passes() {
     int passes = 0;
@@ -73,7 +73,7 @@ TEST_F(LongReplay, MayOutlastTheTimeout) {
     wipe(b);
     deliver(had_finished);
     b.restart();
-    sink = &b.open_sink({.durable = true, .timeout = kFromTheStart.timeout});
+    sink = &b.open_sink({.durable = true, .timeout = kReplaying.timeout});
     reopen();
     sender->send({large});
     sender->finish();
@@ -84,7 +84,7 @@ TEST_F(LongReplay, MayOutlastTheTimeout) {
       bed.run_for(200ms);
       a.host.resume();
     }
-    EXPECT_GT(bed.now() - began, kFromTheStart.timeout);
+    EXPECT_GT(bed.now() - began, kReplaying.timeout);
     EXPECT_TRUE(finishes(*sender, *sink)) << had_finished;
   }
 }

@@ -4,18 +4,18 @@
 namespace taketurns {
 namespace {
 
-const StreamOptions kHasty{.durable = true, .timeout = 2s, .seekable = true};
+const StreamOptions kBrief{.durable = true, .timeout = 2s, .seekable = true};
 
 class DetailsOfAPeer : public DeliveredStream {};
 
 TEST_F(DetailsOfAPeer, ReceiverAnswersOnlyOnceItHasCheckedItsPosition) {
-  deliver_and_finish(kHasty);
+  deliver_and_finish(kBrief);
   a.restart();
   b.restart();
-  ReceiverOptions options{kHasty};
+  ReceiverOptions options{kBrief};
   options.checks_position = true;
   ReceiveStream& receiver = b.open_receiver(options);
-  sender = &a.open_sender(b, kHasty);
+  sender = &a.open_sender(b, kBrief);
   bed.run_for(5s);
   EXPECT_EQ(sender->state(), StreamState::opening);
   EXPECT_EQ(receiver.peer_details().sender_acknowledged, sender->queued().bytes);
@@ -26,14 +26,14 @@ TEST_F(DetailsOfAPeer, ReceiverAnswersOnlyOnceItHasCheckedItsPosition) {
 }
 
 TEST_F(DetailsOfAPeer, FailedReceiverLearnsThatItsSenderHasBeenTold) {
-  deliver_all(kHasty);
+  deliver_all(kBrief);
   sink->stream->abort("on purpose");
   bed.run_for(10ms);
   EXPECT_FALSE(sink->stream->peer_details().is_telling_peer);
 }
 
 TEST_F(DetailsOfAPeer, FailedSenderCountsOnlyWhatWasHandedOver) {
-  deliver_all(kHasty);
+  deliver_all(kBrief);
   cut_both_ways();
   send_all(*sender);
   sender->abort("on purpose");
@@ -42,11 +42,11 @@ TEST_F(DetailsOfAPeer, FailedSenderCountsOnlyWhatWasHandedOver) {
 }
 
 TEST_F(DetailsOfAPeer, FailedEndSaysWhenItsPeerHasBeenTold) {
-  sender = &a.open_sender(b, kHasty);
+  sender = &a.open_sender(b, kBrief);
   sender->abort("on purpose");
   bed.run_for(1500ms);
   EXPECT_TRUE(sender->peer_details().is_telling_peer);
-  sink = &b.open_sink(kHasty);
+  sink = &b.open_sink(kBrief);
   bed.run_for(300ms);
   EXPECT_EQ(failure_of(*sink->stream), ErrorCode::aborted);
   EXPECT_FALSE(sender->peer_details().is_telling_peer);

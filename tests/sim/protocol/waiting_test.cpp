@@ -8,7 +8,7 @@ namespace {
 
 using testing::HasSubstr;
 
-const StreamOptions kHasty{.durable = true, .timeout = 2s};
+const StreamOptions kQuick{.durable = true, .timeout = 2s};
 
 class Waits : public testing::Test, protected TwoMachines {
  protected:
@@ -19,8 +19,8 @@ class Waits : public testing::Test, protected TwoMachines {
 
   /// One commit for each message.
   void deliver_steps() {
-    sink = &b.open_sink(kHasty);
-    sender = &a.open_sender(b, kHasty);
+    sink = &b.open_sink(kQuick);
+    sender = &a.open_sender(b, kQuick);
     for (const std::vector<std::byte>& message : messages) ASSERT_TRUE(flushes(message));
   }
   bool flushes(const std::vector<std::byte>& message) {
@@ -34,7 +34,7 @@ class Waits : public testing::Test, protected TwoMachines {
     a.host.kill();
     a.host.disk().replace({});
     a.restart();
-    sender = &a.open_sender(b, kHasty);
+    sender = &a.open_sender(b, kQuick);
   }
 
   Sink* sink = nullptr;
@@ -63,8 +63,8 @@ TEST_P(HungDisk, StallsAndThenFailsBothEndsWithItsCause) {
 
 TEST_P(HungDisk, FailsAnOpeningWithItsCause) {
   hung().host.disk().hang_until(bed.now() + 1h);
-  sink = &b.open_sink(kHasty);
-  sender = &a.open_sender(b, kHasty);
+  sink = &b.open_sink(kQuick);
+  sender = &a.open_sender(b, kQuick);
   bed.run_for(2300ms);
   EXPECT_EQ(failure_of(*sender), ErrorCode::storage);
   EXPECT_EQ(failure_of(*sink->stream), ErrorCode::storage);
@@ -153,15 +153,15 @@ TEST_F(Waits, OfASenderThatFlushesEachStepEndAfterBothRestart) {
   deliver_steps();
   b.host.lose_power();
   b.restart();
-  sink = &b.open_sink(kHasty);
+  sink = &b.open_sink(kQuick);
   restart_on_empty_disk();
   bed.run_for(3250ms);  // A rebooted receiver waits out its predecessor's lease.
   for (const std::vector<std::byte>& message : messages) EXPECT_TRUE(flushes(message));
 }
 
 TEST_F(Waits, OfAReplayEndAtTheLastMessageThatItHasQueued) {
-  ReceiveStream& receiver = b.open_receiver({kHasty});
-  sender = &a.open_sender(b, kHasty);
+  ReceiveStream& receiver = b.open_receiver({kQuick});
+  sender = &a.open_sender(b, kQuick);
   for (int i = 0; i < 9; ++i) sender->send({messages[3]});
   bed.run_for(50ms);
   for (int i = 1; i <= 9; ++i) {
@@ -178,7 +178,7 @@ TEST_F(Waits, OfAReplayEndAtTheLastMessageThatItHasQueued) {
 /// The receiver commits whole batches of messages, and a rerun of the sender flushes within them.
 class FlushBetweenCommits : public Waits {
  protected:
-  FlushBetweenCommits() { sender = &a.open_sender(b, kHasty); }
+  FlushBetweenCommits() { sender = &a.open_sender(b, kQuick); }
 
   void hand_over_a_batch() {
     send_all(*sender);
@@ -191,7 +191,7 @@ class FlushBetweenCommits : public Waits {
   }
   void restart_receiver() {
     b.restart();
-    receiver = &b.open_receiver({kHasty});
+    receiver = &b.open_receiver({kQuick});
   }
   void rerun() {
     a.restart();
@@ -205,7 +205,7 @@ class FlushBetweenCommits : public Waits {
     return std::ranges::all_of(messages, [this](const auto& message) { return flushes(message); });
   }
 
-  ReceiveStream* receiver = &b.open_receiver({kHasty});
+  ReceiveStream* receiver = &b.open_receiver({kQuick});
   Cursor received;
 };
 
@@ -273,7 +273,7 @@ TEST_F(FlushBetweenCommits, IsAcknowledgedAfterARerunHasSavedACursorBetweenTwoCo
 TEST_F(FlushBetweenCommits, IsAcknowledgedIfASlowReceiversCommitPassesIt) {
   hand_over_a_batch();
   a.restart();
-  sender = &a.open_sender(b, kHasty);
+  sender = &a.open_sender(b, kQuick);
   EXPECT_FALSE(flushes(messages[0]));
   commit();
   bed.run_for(450ms);
@@ -306,8 +306,8 @@ TEST_F(FlushBetweenCommits, EndsAtTheNextOneThoughTheSenderNeverHeardOfIt) {
 }
 
 TEST_F(Waits, OfAReceiverForAFullDiskFailItAtItsCommit) {
-  const ReceiveStream& receiver = *b.open_sink(kHasty).stream;
-  sender = &a.open_sender(b, kHasty);
+  const ReceiveStream& receiver = *b.open_sink(kQuick).stream;
+  sender = &a.open_sender(b, kQuick);
   bed.run_for(100ms);
   b.host.disk().set_full(true);
   send_all(*sender);
@@ -315,7 +315,7 @@ TEST_F(Waits, OfAReceiverForAFullDiskFailItAtItsCommit) {
   EXPECT_EQ(failure_of(receiver), ErrorCode::storage);
   b.host.disk().set_full(false);
   b.restart();
-  sink = &b.open_sink(kHasty);
+  sink = &b.open_sink(kQuick);
   bed.run_for(1s);
   EXPECT_EQ(sink->messages, messages);
 }
@@ -453,11 +453,11 @@ TEST_F(SeekRequest, LeavesAnIdleStreamFlowingIfTheReceiverLacksNothing) {
 }
 
 TEST_F(Waits, OfARestartedSenderForASlowReceiverFlowAndEndAtEachStep) {
-  ReceiveStream& receiver = b.open_receiver({kHasty});
-  send_all(a.open_sender(b, kHasty));
+  ReceiveStream& receiver = b.open_receiver({kQuick});
+  send_all(a.open_sender(b, kQuick));
   bed.run_for(100ms);
   a.restart();
-  sender = &a.open_sender(b, kHasty);
+  sender = &a.open_sender(b, kQuick);
   EXPECT_FALSE(flushes(messages[0]));
   EXPECT_EQ(bed.run_until([&] { return sender->state() != StreamState::flowing; }), kForever);
   while (const std::optional<Message> message = receiver.receive()) receiver.commit(message->end);
@@ -467,8 +467,8 @@ TEST_F(Waits, OfARestartedSenderForASlowReceiverFlowAndEndAtEachStep) {
 }
 
 TEST_F(Waits, ForAnOldCommitEndThoughManyMessagesWereFoundWaitingSince) {
-  ReceiveStream& receiver = b.open_receiver({kHasty});
-  sender = &a.open_sender(b, kHasty);
+  ReceiveStream& receiver = b.open_receiver({kQuick});
+  sender = &a.open_sender(b, kQuick);
   for (int i = 0; i < 10'000; ++i) sender->send({messages[0]});
   bed.run_for(1s);
   receiver.commit(receiver.receive().value().end);
@@ -481,7 +481,7 @@ TEST_F(Waits, ForAnOldCommitEndThoughManyMessagesWereFoundWaitingSince) {
 }
 
 TEST_F(Waits, OfAReceiverThatRefusedItsSenderNameTheCause) {
-  sink = &b.open_sink(kHasty);
+  sink = &b.open_sink(kQuick);
   sender = &a.open_sender(b);
   bed.run_for(3s);
   EXPECT_EQ(failure_of(*sender), ErrorCode::incompatible);

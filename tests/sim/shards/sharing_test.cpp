@@ -8,7 +8,7 @@
 namespace taketurns {
 namespace {
 
-constexpr Rate kRate = Rate::bits_per_second(25e9);
+constexpr Rate kNicRate = Rate::bits_per_second(25e9);
 constexpr Duration kBuffer = 1ms;
 constexpr size_t kChunk = 256'000;
 constexpr Duration kChunkTime{82'500};  // With its headers.
@@ -72,7 +72,8 @@ struct Case {
   bool rate_is_stated;
 
   Settings settings(Policy policy) const {
-    return {.policy = policy, .nic_rate = rate_is_stated ? kRate : Rate(), .mtu = Bytes(9000), .queue_budget = kBuffer};
+    return {
+        .policy = policy, .nic_rate = rate_is_stated ? kNicRate : Rate(), .mtu = Bytes(9000), .queue_budget = kBuffer};
   }
 };
 
@@ -80,7 +81,7 @@ using ShardsOnALink = testing::TestWithParam<Case>;
 
 /// The bytes of a sharded job over those of a plain one, when both always send.
 double share_of(const Case& shards, bool starts_first) {
-  Dumbbell network(kRate, kBuffer, seeds().front(), true);
+  Dumbbell network(kNicRate, kBuffer, seeds().front(), true);
   Job sharded(network, shards.settings(Policy::fair), shards.senders_shards, shards.receivers_shards, 400, {});
   Job plain(network, shards.settings(Policy::fair), 1, 1, 400, {});
   sharded.start_after(starts_first ? 0ms : 50ms);
@@ -104,7 +105,7 @@ TEST_P(ShardsOnALink, TakeAboutTheShareOfOneEndpoint) {
 TEST_P(ShardsOnALink, TakeTurnsAndKeepTheBound) {
   const Case& shards = GetParam();
   constexpr Duration kAlone = 200 * kChunkTime;
-  Dumbbell network(kRate, kBuffer, seeds().front(), true);
+  Dumbbell network(kNicRate, kBuffer, seeds().front(), true);
   const Settings settings = shards.settings(Policy::taketurns);
   Job sharded(network, settings, shards.senders_shards, shards.receivers_shards, 200, 22ms);
   Job plain(network, settings, 1, 1, 200, 22ms);
@@ -128,8 +129,8 @@ INSTANTIATE_TEST_SUITE_P(With, ShardsOnALink,
                          });
 
 TEST(ShardsOnANic, TogetherSendAtItsStatedRate) {
-  Dumbbell network(kRate, kBuffer, seeds().front(), true);
-  const Settings settings{.nic_rate = kRate / 2, .mtu = Bytes(9000), .queue_budget = kBuffer};
+  Dumbbell network(kNicRate, kBuffer, seeds().front(), true);
+  const Settings settings{.nic_rate = kNicRate / 2, .mtu = Bytes(9000), .queue_budget = kBuffer};
   Node& from = network.add_node(3, settings);
   const std::vector<std::byte> message(100 * kChunk);
   std::vector<std::unique_ptr<SendStream>> senders;

@@ -510,12 +510,12 @@ TEST_F(Faults, WithoutTcpOnlyTheLastPostedReceiveAwaitsItsReceipt) {
 }
 
 /// The parameter says whether TCP passes.
-class QuickExit : public PluginTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(Faults, QuickExit, testing::Bool(),
+class ExitWithoutHandlers : public PluginTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Faults, ExitWithoutHandlers, testing::Bool(),
                          [](const auto& tcp) { return tcp.param ? "WithTcp" : "WithoutTcp"; });
 
 // The cut is longer than an orderly close would wait.
-TEST_P(QuickExit, AReceiverThatEndsWithoutExitHandlersDoesNotFailTheLastSend) {
+TEST_P(ExitWithoutHandlers, AReceiverThatEndsWithoutExitHandlersDoesNotFailTheLastSend) {
   const bool permitted = run_in_own_network([&] {
     if (!GetParam()) drop_packets("meta l4proto tcp");
     OtherRank other([](const Bootstrap& first) {

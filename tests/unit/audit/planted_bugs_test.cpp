@@ -18,16 +18,16 @@ using testing::HasSubstr;
 constexpr WorkerId kSender = 0;
 constexpr WorkerId kReceiver = 1;
 
-Audit audit_of(const Run& run) { return audit(run, compute_figures(run)); }
-Audit audit_of(const Scenario& scenario, const sim::PlayOptions& options = {}) {
-  return audit_of(sim::play(scenario, options).run);
+Audit audit_of_planted(const Run& run) { return audit(run, compute_figures(run)); }
+Audit audit_of_planted(const Scenario& scenario, const sim::PlayOptions& options = {}) {
+  return audit_of_planted(sim::play(scenario, options).run);
 }
 
 /// The victim's disk says that writes are safe, but a crash takes back those of the last two iterations.
 Audit play_with_lying_disk(WorkerId victim) {
   const Scenario scenario =
       two_switches("3s", pair_jobs(1) + event("kill", fmt::format("workers = [\"job0/{}\"]", victim), "1s", "500ms"));
-  EXPECT_TRUE(audit_of(scenario).delivery_kept());
+  EXPECT_TRUE(audit_of_planted(scenario).delivery_kept());
 
   std::deque<sim::SimulatedDisk::Files> unsynced;
   const auto make_worker = [&](Transport& transport, LogSink& log, WorkerSetup setup, sim::Host& host) {
@@ -40,7 +40,7 @@ Audit play_with_lying_disk(WorkerId victim) {
     }
     return std::make_shared<SyntheticWorker>(scenario, transport, log, std::move(setup));
   };
-  return audit_of(scenario, {.make_worker = make_worker});
+  return audit_of_planted(scenario, {.make_worker = make_worker});
 }
 
 TEST(PlantedBug, TheReceiverAcknowledgesBeforeItsSync) {
@@ -79,10 +79,10 @@ class TrustingCrypto : public Crypto {
 TEST(PlantedBug, NoIntegrityCheck) {
   const Scenario scenario = two_switches(
       "2s", pair_jobs(1) + event("degrade", "link = [\"a\", \"b\"]\none_way = true\ncorrupt = 0.002", "500ms"));
-  EXPECT_TRUE(audit_of(scenario, {.payloads = Payloads::real}).delivery_kept());
+  EXPECT_TRUE(audit_of_planted(scenario, {.payloads = Payloads::real}).delivery_kept());
 
   TrustingCrypto crypto;
-  EXPECT_THAT(audit_of(scenario, {.payloads = Payloads::real, .crypto = &crypto}).promises[0].breaches,
+  EXPECT_THAT(audit_of_planted(scenario, {.payloads = Payloads::real, .crypto = &crypto}).promises[0].breaches,
               Contains(HasSubstr("is not what was sent")));
 }
 
@@ -94,11 +94,11 @@ TEST(PlantedBug, NoIntegrityCheckWhereBurstsAreCheckedAfterwards) {
     return std::make_shared<SyntheticWorker>(scenario, transport, log, std::move(setup));
   };
   sim::PlayOptions options{.payloads = Payloads::real, .make_worker = make_worker};
-  EXPECT_TRUE(audit_of(scenario, options).delivery_kept());
+  EXPECT_TRUE(audit_of_planted(scenario, options).delivery_kept());
 
   TrustingCrypto crypto;
   options.crypto = &crypto;
-  EXPECT_THAT(audit_of(scenario, options).promises[0].breaches, Contains(HasSubstr("is not what was sent")));
+  EXPECT_THAT(audit_of_planted(scenario, options).promises[0].breaches, Contains(HasSubstr("is not what was sent")));
 }
 
 /// Lets any number of openers of one receiver each have every message, and commit it. It can also hide stalls.
@@ -195,12 +195,12 @@ TEST(PlantedBug, NoFencing) {
     };
     return sim::play(scenario, {.make_worker = make_worker}).run;
   };
-  EXPECT_TRUE(audit_of(play(false)).delivery_kept());
+  EXPECT_TRUE(audit_of_planted(play(false)).delivery_kept());
 
   taketurns::Run run = play(true);
   for (LogEntry& entry : run.logs[kReceiver]) ++entry.life;
   run.logs[kReceiver].insert(run.logs[kReceiver].begin(), zombie_entries.begin(), zombie_entries.end());
-  EXPECT_THAT(audit_of(run).promises[0].breaches, Contains(HasSubstr("were delivered twice")));
+  EXPECT_THAT(audit_of_planted(run).promises[0].breaches, Contains(HasSubstr("were delivered twice")));
 }
 
 TEST(PlantedBug, AStallIsHidden) {
@@ -209,7 +209,7 @@ TEST(PlantedBug, AStallIsHidden) {
     const auto make_worker = [&](Transport& transport, LogSink& log, WorkerSetup setup, sim::Host&) {
       return std::make_shared<CarelessWorker>(scenario, transport, log, std::move(setup), hides_stalls);
     };
-    return audit_of(scenario, {.make_worker = make_worker});
+    return audit_of_planted(scenario, {.make_worker = make_worker});
   };
   EXPECT_TRUE(play(false).delivery_kept());
   EXPECT_THAT(play(true).promises[1].breaches, Contains(HasSubstr("job0/1 still showed a flowing stream")));
@@ -231,7 +231,7 @@ burst = "100KB"
                                                event("kill", R"(switches = ["spine1"])", "1s", "3s"),
                                            "test.toml");
   taketurns::Run run = sim::play(scenario).run;
-  EXPECT_THAT(audit_of(run).promises[1].breaches, testing::IsEmpty());
+  EXPECT_THAT(audit_of_planted(run).promises[1].breaches, testing::IsEmpty());
   // The planted sender takes those answers for life, and never stalls again.
   constexpr std::chrono::milliseconds kAfterThePause{1950};
   WorkerLog& log = run.logs[1];
@@ -243,7 +243,7 @@ burst = "100KB"
   log.insert(std::ranges::upper_bound(log, flowing.time, {}, &LogEntry::time), flowing);
   std::erase_if(
       log, [&](const LogEntry& entry) { return entry.kind == LogKind::sender_stalled && entry.time > kAfterThePause; });
-  EXPECT_THAT(audit_of(run).promises[1].breaches, Contains(HasSubstr("flowing stream, 2.15s into a kill")));
+  EXPECT_THAT(audit_of_planted(run).promises[1].breaches, Contains(HasSubstr("flowing stream, 2.15s into a kill")));
 }
 
 /// Faults that are easier to plant in the logs of a sound run than in the transport.
@@ -254,7 +254,9 @@ class DoctoredLogs : public testing::Test {
     return std::find_if(log.begin(), log.end(),
                         [&](const LogEntry& entry) { return entry.kind == kind && entry.iteration == iteration; });
   }
-  std::vector<std::string> breaches(size_t promise) const { return audit_of(run_).promises.at(promise).breaches; }
+  std::vector<std::string> breaches(size_t promise) const {
+    return audit_of_planted(run_).promises.at(promise).breaches;
+  }
 
   taketurns::Run run_ = sim::play(two_switches("1s", pair_jobs(1))).run;
 };
@@ -272,7 +274,7 @@ TEST_F(DoctoredLogs, APowerCutThatTakesTheEndOfALogBreaksNoPromise) {
   log.push_back({.time = std::chrono::seconds(2), .life = 1, .kind = LogKind::started});
   log.push_back({.time = log.back().time, .life = 1, .kind = LogKind::receiver_opened, .offset = reopened.offset});
   EXPECT_THAT(breaches(0), testing::IsEmpty());
-  EXPECT_THAT(audit_of(run_).promises[0].notes, Contains(HasSubstr("unchecked")));
+  EXPECT_THAT(audit_of_planted(run_).promises[0].notes, Contains(HasSubstr("unchecked")));
 }
 
 TEST_F(DoctoredLogs, SplicedBytes) {

@@ -204,10 +204,10 @@ TEST_P(Messages, OutlastTheEndOfARanksCollectives) {
   expect_all_fail({job.groups[1]->barrier()}, ErrorCode::aborted, "shrinks or grows");
 }
 
-using Lanes = OnEachTransport;
-INSTANTIATE_ON_EACH_TRANSPORT(Lanes);
+using GroupLanes = OnEachTransport;
+INSTANTIATE_ON_EACH_TRANSPORT(GroupLanes);
 
-TEST_P(Lanes, ShareOneFlowToEachPeer) {
+TEST_P(GroupLanes, ShareOneFlowToEachPeer) {
   LocalJob job(GetParam(), 2, 4, Rate::bits_per_second(1e9));
   std::vector<Numbers> data = job.patterns(500'001);
   job.run([&](Group& group, int rank) { return group.broadcast(bytes(data[rank]), 1); });

@@ -15,7 +15,7 @@
 namespace taketurns {
 namespace {
 
-constexpr size_t kLarge = 24 << 20;
+constexpr size_t kLongCall = 24 << 20;
 
 class LongCalls : public EndpointPair {
  protected:
@@ -53,8 +53,8 @@ class LongCallsOnALoop : public LongCalls {
 
   EventLoop loop_{options_for("loop")};
   Transport& transport_ = loop_.transport();
-  const ByteVector message_ = random_bytes(kLarge);
-  ByteVector buffer_ = ByteVector(kLarge);
+  const ByteVector message_ = random_bytes(kLongCall);
+  ByteVector buffer_ = ByteVector(kLongCall);
   const std::unique_ptr<ReceiveStream> receiver_ = transport_.open_receiver("stream", {});
   Sender sender_ = left_.open_sender(loop_.address(), "stream");
 };
@@ -81,7 +81,7 @@ TEST_F(LongCallsOnALoop, PostingForAMessageThatHasPartlyArrived) {
   const auto out = source.transport().open_sender(loop_.address(), "slow", {});
   const auto in = transport_.open_receiver("slow", {});
   out->send({message_});
-  poll_until([&] { return source.poll(), out->unreceived() < Bytes(kLarge / 2); });
+  poll_until([&] { return source.poll(), out->unreceived() < Bytes(kLongCall / 2); });
   expect_served_within([&] { in->post(buffer_); });
   poll_until([&] { return source.poll(), in->receive().has_value(); });
   EXPECT_TRUE(buffer_ == message_);

@@ -13,7 +13,7 @@ constexpr Duration kStill = 40s;
 constexpr uint64_t kSideGroup = 5;
 constexpr uint64_t kPair = 6;
 
-GroupActivity& group(Snapshot& file) { return file.endpoints[0].groups[0]; }
+GroupActivity& only_group(Snapshot& file) { return file.endpoints[0].groups[0]; }
 
 enum class Beside : uint8_t { nothing, heartbeats, spare_receive, spare_named_receives, spare_group };
 
@@ -23,7 +23,7 @@ class Waits : public testing::TestWithParam<std::tuple<int, Beside>> {
   void work_until(Duration ago) {
     files = ModelledJob{.size = size, .history = 60s, .stopped_for = ago}.files();
     for (int rank = 0; rank < size; ++rank) {
-      GroupActivity& main = group(files[rank]);
+      GroupActivity& main = only_group(files[rank]);
       main.successes = 1000;
       main.since_success = ago;
       main.carried = Bytes(1'000'000'000);
@@ -38,8 +38,8 @@ class Waits : public testing::TestWithParam<std::tuple<int, Beside>> {
   void call_on_all_but(int absent) {
     for (int rank = 0; rank < size; ++rank) {
       if (rank == absent) continue;
-      ++group(files[rank]).called;
-      group(files[rank]).collective_wait = kStill;
+      ++only_group(files[rank]).called;
+      only_group(files[rank]).collective_wait = kStill;
     }
   }
   void fail_on_all_but(int absent) {
@@ -89,7 +89,8 @@ TEST_P(Waits, AJobThatWorksOrComputesRuns) {
 
 TEST_P(Waits, OpenBugASpareThreadsFirstWaitPassesForAHang) {
   work_until(kStill);
-  for (int rank = 0; rank < size; ++rank) group(files[rank]).message_waits.push_back({(rank + 1) % size, kStill - 1s});
+  for (int rank = 0; rank < size; ++rank)
+    only_group(files[rank]).message_waits.push_back({(rank + 1) % size, kStill - 1s});
   expect_known_fault(!verdict(files).empty(), verdict(files));
 }
 
@@ -105,7 +106,7 @@ TEST_P(Waits, ALongCollectiveIsAHangOnlyIfNoDataMoves) {
 TEST_P(Waits, ALongMessageIsNoHangNorAreTheWaitsBehindIt) {
   work_until(kStill);
   for (int rank = 0; rank < size; ++rank)
-    group(files[rank]).message_waits.push_back({rank == 0 ? 1 : rank - 1, kStill});
+    only_group(files[rank]).message_waits.push_back({rank == 0 ? 1 : rank - 1, kStill});
   EXPECT_EQ(verdict(files), "deadlock: ranks 0 and 1 on h0 and h1");
   files[0].endpoints[0].peers[0].is_delivering = true;
   EXPECT_EQ(verdict(files), "");
@@ -113,8 +114,8 @@ TEST_P(Waits, ALongMessageIsNoHangNorAreTheWaitsBehindIt) {
 
 TEST_P(Waits, ARankMayWaitForOneThatWorks) {
   work_until(100ms);
-  group(files[1]).since_success = kStill;
-  group(files[1]).message_waits.push_back({0, kStill});
+  only_group(files[1]).since_success = kStill;
+  only_group(files[1]).message_waits.push_back({0, kStill});
   EXPECT_EQ(verdict(files), "");
   EXPECT_THAT(alerted(), testing::IsEmpty());
 }
@@ -132,7 +133,7 @@ TEST_P(Waits, AChainLeadsThroughAReceiveFromAnySource) {
   for (int stuck = 1; stuck < size; ++stuck) {
     work_until(kStill);
     for (int rank = 0; rank < size; ++rank) {
-      if (rank != stuck) group(files[rank]).message_waits.push_back({rank == 0 ? -1 : 0, kStill});
+      if (rank != stuck) only_group(files[rank]).message_waits.push_back({rank == 0 ? -1 : 0, kStill});
     }
     EXPECT_EQ(verdict(files), named("stuck", stuck));
     EXPECT_EQ(alerted(), std::vector{stuck});
@@ -159,7 +160,7 @@ TEST_P(Waits, ARankThatHasNotComeToTheStoreIsStuck) {
   files[0].outside_waits = {{{0, size - 1}, kStill}};
   EXPECT_EQ(verdict(files), named("stuck", size - 1));
   EXPECT_THAT(alerted(), testing::Contains(size - 1));
-  group(files[size - 1]).since_success = 100ms;
+  only_group(files[size - 1]).since_success = 100ms;
   EXPECT_EQ(verdict(files), "");
 }
 
@@ -190,7 +191,7 @@ TEST_P(Waits, OnlyAJobThatSaysSoHasEnded) {
   work_until(kStill);
   for (Snapshot& file : files) age(file, kStill);
   EXPECT_THAT(state(), HasSubstr("job: unknown"));
-  group(files[0]).dead = {1};
+  only_group(files[0]).dead = {1};
   EXPECT_EQ(verdict(files), named("dead", 1));
   for (Snapshot& file : files) file.has_ended = true;
   EXPECT_THAT(state(), HasSubstr("job: ended"));
@@ -199,7 +200,7 @@ TEST_P(Waits, OnlyAJobThatSaysSoHasEnded) {
 TEST_P(Waits, OnlyARankOnItsOwnHostShowsThatTheFirstToGoWasNotCancelled) {
   work_until(kStill);
   for (Snapshot& file : files) age(file, kStill);
-  for (int rank = 1; rank < size; ++rank) group(files[rank]).gone = {0};
+  for (int rank = 1; rank < size; ++rank) only_group(files[rank]).gone = {0};
   EXPECT_EQ(verdict(files), named("went_first", 0));
   EXPECT_THAT(state(), HasSubstr("job: unknown"));
   files[1].process.host = files[0].process.host;
@@ -226,7 +227,7 @@ TEST_P(Waits, AReceiveFromAnySourceLeadsToTheRankThatLeftWithAnError) {
   files[0].endpoints[0].failure = "every other rank has left";
   files[0].endpoints[0].failed = kSampled;
   files[0].endpoints[0].has_failed_call = true;
-  for (int rank = 1; rank < size; ++rank) group(files[0]).missed.push_back(rank);
+  for (int rank = 1; rank < size; ++rank) only_group(files[0]).missed.push_back(rank);
   EXPECT_EQ(verdict(files), named("dead", size - 1));
   files[size - 1].exit_code = 0;
   EXPECT_THAT(verdict(files), testing::StartsWith("failed"));
@@ -238,15 +239,15 @@ TEST_P(Waits, AFailureIsNotFollowedOnToARankWhoseOwnCallHasFailed) {
   files[0].endpoints[0].failure = "rank 1 has left";
   files[0].endpoints[0].failed = kSampled;
   files[0].endpoints[0].has_failed_call = true;
-  group(files[0]).failed_peer = 1;
-  group(files[1]).missed.push_back(0);
+  only_group(files[0]).failed_peer = 1;
+  only_group(files[1]).missed.push_back(0);
   EXPECT_EQ(verdict(files), named("dead", 1));
 }
 
 TEST_P(Waits, AnExcludedProcessHasNoRankInItsSeries) {
   work_until(kStill);
   EXPECT_THAT(telemetry::to_textfile(files[1]), HasSubstr(R"(,rank="1")"));
-  group(files[1]).is_excluded = true;
+  only_group(files[1]).is_excluded = true;
   EXPECT_THAT(telemetry::to_textfile(files[1]), testing::Not(HasSubstr(R"(,rank="1")")));
 }
 
@@ -256,7 +257,7 @@ TEST_P(Waits, ForkedWorkersThatEndWithoutAWordNeedNotHaveFailed) {
     age(file, kStill);
     file.process.is_supervised = false;
   }
-  group(files[0]).dead = group(files[0]).gone = {1};
+  only_group(files[0]).dead = only_group(files[0]).gone = {1};
   EXPECT_THAT(state(), HasSubstr("job: unknown"));
 }
 
