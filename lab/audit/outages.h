@@ -26,7 +26,7 @@ inline Duration drift_over(const Scenario& scenario, Duration time) {
 /// How long the scenario's noise can hold up a worker or its packet. One exponential draw in 1,000 is over 7 means.
 inline Duration longest_hold_up(const Scenario& scenario) {
   const HostNoiseModel& noise = scenario.noise;
-  return noise.longest_absence + noise.wake_up + noise.interrupt_period +
+  return noise.longest_absence + noise.wake_up + noise.interrupt_period + noise.replayed.longest() +
          7 * (noise.timer_lateness + noise.delay_jitter);
 }
 

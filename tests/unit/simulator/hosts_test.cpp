@@ -33,6 +33,25 @@ TEST(Hosts, PacketsArriveOnlyAtInterrupts) {
   EXPECT_LE(last_time(bursts), last_time(single_packets("")) + 700us);
 }
 
+TEST(Hosts, EachWorkerReplaysTheTraceWithItsOwnStretch) {
+  const std::string trace = R"(delay_trace = { step = "1ms", delays_us = [400], stretch = )";
+  const Duration ideal = last_time(single_packets(""));
+  EXPECT_EQ(last_time(single_packets(trace + "[0, 2] }")), ideal + 800us);
+  EXPECT_EQ(last_time(single_packets(trace + "[2, 0] }")), ideal);
+}
+
+TEST(Hosts, AStallInATraceBeginsAtOnceAndEndsTogether) {
+  const DelayTrace trace{.step = 1ms, .delays = {0ms, 2ms, 1ms, 0ms}};
+  const auto microseconds = [&](Duration time, double start = 0, double stretch = 1) {
+    return std::round(to_seconds(trace.at(time, start, stretch)) * 1e6);
+  };
+  EXPECT_EQ(microseconds(900us), 0);
+  for (const Duration time : {1100us, 1900us, 2500us}) EXPECT_EQ(time + 1us * microseconds(time), 3ms) << time.count();
+  EXPECT_EQ(microseconds(5100us), 1900);
+  EXPECT_EQ(microseconds(100us, 0.25), 1900);
+  EXPECT_EQ(microseconds(2200us, 0, 2), 3800);
+}
+
 TEST(Hosts, TheCostOfBatchesLimitsTheRateUnlessThereAreThreadsEnough) {
   const Duration least = 2ms * (1'000'000 / kMaxBatchBytes - 4);  // One poll sends up to four batches.
   EXPECT_GT(last_time(play(lone_job(R"(batch_cost = "2ms")")).run.bursts), least);
@@ -90,6 +109,12 @@ TEST(Hosts, BadValuesAreRefused) {
            {R"(batch_cost = "2s")", "batch_cost: it can be at most 1s"},
            {R"(rate_per_thread = "0Gbit")", "rate_per_thread: "},
            {R"(send_buffer = "0B")", "send_buffer: "},
+           {R"(delay_trace = "usual")", "delay_trace: it must be a table"},
+           {R"(delay_trace = { step = "0s", delays_us = [1] })", "step: it cannot be zero"},
+           {R"(delay_trace = { step = "1ms", delays_us = [] })", "at least one delay"},
+           {R"(delay_trace = { step = "1ms", delays_us = [1, nan] })", "delays_us: it must be a number from 0"},
+           {R"(delay_trace = { step = "1ms", delays_us = [1], stretch = [] })", "at least one factor"},
+           {R"(delay_trace = { step = "1ms", delays_us = [1], stretch = 1e-300 })", "0, or at least 0.001"},
            {"driver_states_rate = 1", "it must be true or false"}}) {
     EXPECT_THAT([text = key] { lone_job(text); }, ThrowsMessage<Error>(HasSubstr(cause)));
   }
