@@ -4,16 +4,21 @@
 Each seed draws one case for each row. A cell gives the slowdown, the part of bursts over the bound, the worst burst in
 equal-share times (the bound is 1.5), and the part of packets that queues dropped. Beside TCP it ends with TCP's own
 slowdown. The slowdown is the mean over jobs and then over cases, and leaves out the first third of each run.
+
+With --gate, the first law must be no worse than the second in any row. It exits with 1 if it is.
 """
 
 import argparse
+import math
+import sys
 from concurrent.futures import ThreadPoolExecutor
-from statistics import fmean
+from statistics import fmean, geometric_mean
 
 from scorecard_rows import ROWS, SLOW_ROWS, draw_case
 from trials import Outcome, make_parser, play, run_command
 
 CELL_HEADER = "slowdown   over worst    loss  TCP"
+SLOWDOWN_MARGIN = 0.03
 
 
 def parse_rows(text: str) -> list[str]:
@@ -36,6 +41,19 @@ def cell(outcomes: list[Outcome]) -> str:
     )
 
 
+def regressions(new: list[Outcome], old: list[Outcome]) -> list[str]:
+    """More late bursts count if their part is higher by two standard errors."""
+    slower = fmean(each.slowdown for each in new) - fmean(each.slowdown for each in old)
+    late, old_late = (sum(each.over for each in some) for some in (new, old))
+    bursts, old_bursts = (max(sum(each.bursts for each in some), 1) for some in (new, old))
+    part = (late + old_late) / (bursts + old_bursts)
+    error = math.sqrt(part * (1 - part) * (1 / bursts + 1 / old_bursts))
+    found = [f"slower by {slower:.3f}"] if slower > SLOWDOWN_MARGIN else []
+    if late / bursts - old_late / old_bursts > 2 * error:
+        found.append(f"{late} late against {old_late}")
+    return found
+
+
 def print_line(name: str, bursts: int | str, cells: list[str]) -> None:
     print(
         " | ".join([f"{name:28} {bursts:>7}", *(text.ljust(len(CELL_HEADER)) for text in cells)]).rstrip(), flush=True
@@ -49,13 +67,24 @@ def score(arguments: argparse.Namespace, pool: ThreadPoolExecutor) -> None:
         for case in cases.values():
             print(f"# {case.name}: sim {' '.join(case.options())}\n{case.text}")
         return
+    if arguments.gate and len(laws) < 2:
+        raise RuntimeError("--gate needs two laws")
     plays = {(law, *key): pool.submit(play, arguments, law, case) for key, case in cases.items() for law in laws}
     print_line("", "", [law.name for law in laws])
     print_line("row", "bursts", [CELL_HEADER] * len(laws))
+    failed = []
     for row in arguments.rows:
         for name, some in [*((f"  {seed}", [seed]) for seed in seeds if arguments.each), (row, seeds)]:
             outcomes = [[plays[law, row, seed].result() for seed in some] for law in laws]
-            print_line(name, sum(each.bursts for each in outcomes[0]), [*map(cell, outcomes)])
+            found = regressions(*outcomes[:2]) if arguments.gate and name == row else []
+            cells = [*map(cell, outcomes), *([", ".join(found)] if found else [])]
+            print_line(name, sum(each.bursts for each in outcomes[0]), cells)
+            failed += [row] if found else []
+    if arguments.gate:
+        means = (geometric_mean(plays[law, *key].result().slowdown for key in cases) for law in laws)
+        print_line("geometric mean", "", [f"{mean:8.3f}" for mean in means])
+        print(f"Worse than {laws[1].name} in {len(failed)} of {len(arguments.rows)} rows:", ",".join(failed) or "-")
+        sys.exit(1 if failed else 0)
 
 
 if __name__ == "__main__":
@@ -66,6 +95,7 @@ if __name__ == "__main__":
         default=[*ROWS],
         help=f"beginnings of names, with commas between: {', '.join(ROWS)}, or suite for scenarios/true-rate",
     )
+    parser.add_argument("--gate", action="store_true", help="judge the first law against the second")
     parser.add_argument("--each", action="store_true", help="print a line for each case too")
     parser.add_argument("--show", action="store_true", help="print the cases' scenarios, and play nothing")
     run_command(parser, score)

@@ -17,6 +17,7 @@ Case = tuple[str, list[str]]  # a scenario's text, and options for `taketurns si
 Row = Callable[[Random, int], Case]
 
 SCENARIOS = Path(__file__).resolve().parents[2] / "scenarios"
+TRACES = Path(__file__).resolve().parents[1] / "noisy_path/traces"
 NOISE: Table = {"timer_lateness": "30us", "delay_jitter": "10us", "clock_drift_ppm": 20}
 
 
@@ -213,6 +214,93 @@ def measured_ranks(rng: Random, seed: int) -> Case:
     return scenario(1, fabric, [fast_jobs(rng, 400_000, flows=8)]), ["--untuned"]
 
 
+def wide_rings(spines: int, rng: Random, seed: int) -> Case:
+    """Rings with a worker in each rack, which fill the spines' links by turns."""
+    racks, count = rng.choice([8, 12, 16]) // min(spines, 2), rng.choice([3, 4]) * spines
+    solo = 26 * rng.uniform(0.7, 0.92) * spines / count
+    fabric = {"nic": "100Gbit", "buffer": "400us", "mtu": 9000, "hosts": "measured", "whole_batches": True}
+    fabric |= {"routing": "ecmp", "leaf_spine": {"racks": racks, "spines": spines, "uplink": "100Gbit"}}
+    workers = [f"rack{rack}" for rack in range(racks)]
+    jobs = job(100_000, 26 - solo, solo, count=count, workers=workers, pattern="ring", skew="0.1ms")
+    return scenario(0.35, fabric, [jobs]), ["--untuned"]
+
+
+def machines(rng: Random, mbit: int, trip: float, buffer: float, trace: str, stretch: Sequence[float] = (1,)) -> Table:
+    """One link between virtual machines, which replay a measured delay. Times are in milliseconds."""
+    step, *delays = map(int, (TRACES / f"{trace}.txt").read_text().split())
+    return {
+        "nic": f"{mbit * rng.choice([4, 20])}Mbit",
+        "links": [{"between": ["a", "b"], "rate": f"{mbit}Mbit", "delay": ms(trip / 2)}],
+        "buffer": ms(buffer),
+        "mtu": rng.choice([1500, 9000]),
+        "delay": "2us",
+        "send_buffer": "8MiB",
+        "timer_lateness": "30us",
+        "delay_trace": {"step": f"{step}us", "delays_us": delays, "stretch": [*stretch]},
+    }
+
+
+def rings(rng: Random, mbit: int, solo: float, count: int, **more: Any) -> Table:
+    """Equal jobs that load their link both ways, and leave it some room."""
+    return job(mbit, solo * (max(count, 2) / rng.uniform(0.65, 0.85) - 1), solo, count=count, pattern="ring", **more)
+
+
+def noisy(
+    traces: Sequence[str],
+    rng: Random,
+    seed: int,
+    counts: Sequence[int] = (2, 3, 4),
+    buffers: Sequence[float] = (20, 30, 50),
+    stretch: Sequence[float] = (1,),
+) -> Case:
+    mbit, trip = rng.choice([200, 300, 500, 1000]), rng.choice([0.1, 0.5, 1.5, 2])
+    fabric = machines(rng, mbit, trip, rng.choice(buffers), traces[seed % len(traces)], stretch)
+    return scenario(10, fabric, [rings(rng, mbit, rng.uniform(50, 120), rng.choice(counts))]), ["--untuned"]
+
+
+def capped_machines(rng: Random, seed: int) -> Case:
+    """The jobs share four machines, each of which is capped both ways."""
+    mbit, hosts = rng.choice([200, 300]), ["a", "b", "c", "d"]
+    fabric = machines(rng, mbit, 0.75, rng.choice([30, 50]), "usual", [1, 3, 1, 0.5])
+    fabric["links"] = [fabric["links"][0] | {"between": [host, "core"]} for host in hosts]
+    return scenario(12, fabric, [rings(rng, mbit, rng.uniform(80, 120), 3, workers=hosts)]), ["--untuned"]
+
+
+def noisy_unlike_jobs(rng: Random, seed: int) -> Case:
+    fabric = machines(rng, 300, rng.uniform(0.3, 2), rng.choice([20, 50]), ("usual", "calm")[seed % 2])
+    return scenario(15, fabric, unlike_jobs(rng, 300)), ["--untuned"]
+
+
+def noisy_beside_tcp(rng: Random, seed: int) -> Case:
+    fabric = machines(rng, 200, 1.5, rng.choice([20, 50]), "usual")
+    tcp = job(200, 0, 800, pattern="ring", policy="tcp-cubic", start=ms(rng.choice([0, 2000])))
+    return scenario(14, fabric, [job(200, 300, 60, count=rng.choice([1, 2]), pattern="ring"), tcp]), ["--untuned"]
+
+
+def far(shortest: float, longest: float, rng: Random, seed: int) -> Case:
+    """A burst lasts 15 to 40 round trips, and every third case has a lone job."""
+    trip, count = rng.uniform(shortest, longest), rng.choice([2, 3]) if seed % 3 else 1
+    solo = max(trip * rng.uniform(15, 40), 100)
+    fabric = machines(rng, 100, trip, rng.choice([20, 50]), ("usual", "calm")[seed % 2])
+    return scenario(round(solo * max(count, 2) / 40), fabric, [rings(rng, 100, solo, count)]), ["--untuned"]
+
+
+def unlike_trips(mbit: int, buffer: str, longest: float, rng: Random, seed: int) -> Case:
+    """Three jobs come to one link over round trips that differ a hundredfold. In even seeds they overload it."""
+    fabric = one_link(rng, mbit, (4,), buffer=buffer, mtu=9000, delay="2us", send_buffer="8MiB")
+    for name, trip in ("c", longest / 5), ("d", longest):
+        fabric["links"].append({"between": [name, "a"], "rate": f"{4 * mbit}Mbit", "delay": ms(trip / 2)})
+    solo = 60 if mbit < 10_000 else 20
+    jobs = [job(mbit, solo * (1.7, 3.2)[seed % 2] * rng.uniform(0.95, 1.05), solo, ends=(end, "b")) for end in "acd"]
+    return scenario(solo / 10, fabric, jobs), ["--untuned"]
+
+
+def after_tcp(rng: Random, seed: int) -> Case:
+    """An overload, which CUBIC leaves early."""
+    jobs = [job(400, 200, 60, count=rng.randint(5, 8)), job(400, 0, 400, policy="tcp-cubic", stop="2s")]
+    return scenario(12, one_link(rng, 400, (1, 4)), jobs), ["--untuned"]
+
+
 def in_own_class(row: Row, rng: Random, seed: int) -> Case:
     """The jobs without a policy of their own get a round-robin class with 75% of a contested link."""
     text, options = row(rng, seed)
@@ -255,6 +343,21 @@ ROWS: dict[str, Row] = {
     "lossy-cable": lossy_cable,
     "measured-rings": measured_rings,
     "measured-ranks": measured_ranks,
+    "wide-rings": partial(wide_rings, 1),
+    "wide-ecmp": partial(wide_rings, 3),
+    "vm-lone": partial(noisy, ["usual", "stolen"], counts=[1]),
+    "vm-usual": partial(noisy, ["usual", "calm"]),
+    "vm-stolen": partial(noisy, ["stolen"]),
+    "vm-unlike-noise": partial(noisy, ["stolen"], counts=[3], stretch=[1, 1, 0.25, 0.25, 0, 0]),
+    "vm-shallow": partial(noisy, ["usual"], buffers=[2, 4]),
+    "vm-caps": capped_machines,
+    "vm-unlike-jobs": noisy_unlike_jobs,
+    "far-20ms": partial(far, 5, 20),
+    "far-80ms": partial(far, 40, 80),
+    "trips-1g": partial(unlike_trips, 1000, "10ms", 5),
+    "trips-25g": partial(unlike_trips, 25_000, "1ms", 0.5),
+    "tcp-vm": noisy_beside_tcp,
+    "tcp-gone": after_tcp,
     "class-tcp": partial(in_own_class, partial(beside_tcp, "4ms")),
     "class-true-tcp": partial(in_own_class, true_rate_beside_tcp),
 }

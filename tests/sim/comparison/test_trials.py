@@ -15,6 +15,7 @@ sys.path.insert(0, str(ROOT / "bench/scenarios"))
 
 from clusters import Result  # noqa: E402
 from generate import generate  # noqa: E402
+from scorecard import regressions  # noqa: E402
 from scorecard_rows import ROWS, SLOW_ROWS, draw_case  # noqa: E402
 from trials import Outcome  # noqa: E402
 from true_rate_clusters import RATES_GBIT, Trait  # noqa: E402
@@ -83,11 +84,28 @@ def test_the_scorecard_agrees_with_the_audit_and_plays_nothing_twice(tmp_path):
     assert kept == {file: file.stat().st_mtime_ns for file in tmp_path.glob("*.json")}
 
 
+def test_the_gate_lets_chance_and_small_slowdowns_pass():
+    def outcomes(slowdown=1.1, over=0, bursts=500):
+        return [Outcome({}, slowdown, None, bursts, over, 1, 0)]
+
+    assert regressions(outcomes(1.125, over=2), outcomes()) == []
+    assert regressions(outcomes(over=55), outcomes(over=50)) == []
+    assert regressions(outcomes(1.135), outcomes()) == ["slower by 0.035"]
+    assert regressions(outcomes(over=9), outcomes(over=1)) == ["9 late against 1"]
+    assert regressions(outcomes(over=50, bursts=100), outcomes(over=50)) == ["50 late against 50"]
+
+
+def test_the_gate_fails_only_for_the_worse_law(tmp_path):
+    for laws, code in (["taketurns", "fair"], 0), (["fair", "taketurns"], 1):
+        assert bench("scorecard", tmp_path, "4", *laws, "--rows", "equal", "--gate").returncode == code
+
+
 @pytest.mark.parametrize(
     ("arguments", "cause"),
     [
         (["6-1"], "neither a seed nor a range"),
         (["1", "--rows", "tcp,tpc"], "'tpc' does not begin a row's name"),
+        (["1", "fair", "--gate"], "--gate needs two laws"),
         (["1", "fiar", "--rows", "chain"], '"fiar" is not one of'),
         (["1", "old:--program missing", "--rows", "chain"], "No such file"),
     ],
