@@ -4,14 +4,8 @@
 
 namespace taketurns::collective {
 
-// A place overtakes the calls of a callback without one, even if that was attached earlier and has run first.
 void CallOrder::add(Id place, Plan plan, Completion completion) {
   const auto before = find(place);
-  if (before == entries_.end()) {
-    unplaced_calls_ += plan.call.caller.is_callback() ? 1 : 0;
-  } else if (before->unplaced_before != unplaced_calls_) {
-    plan.call.caller.note_overtaking();
-  }
   if (before == entries_.begin()) return submit_(std::move(plan), std::move(completion));
   const Id id = completion.id;
   insert(before, {id, place, Call{std::move(plan), std::move(completion)}});
@@ -20,13 +14,12 @@ void CallOrder::add(Id place, Plan plan, Completion completion) {
 void CallOrder::keep(Id place, Id outer, Id call) {
   if (stopped_) return;
   auto before = find(outer);
-  const uint64_t unplaced_before = before != entries_.end() ? before->unplaced_before : unplaced_calls_;
   const auto held = find(call);
   if (held != entries_.end() && held->outer != outer &&
       std::any_of(before, entries_.end(), [call](const Entry& entry) { return entry.id == call; })) {
     before = std::next(held);
   }
-  insert(before, {place, outer, std::nullopt, unplaced_before});
+  insert(before, {place, outer, std::nullopt});
 }
 
 void CallOrder::give_up(Id place) {

@@ -46,8 +46,7 @@ class CallOrder {
   struct Entry {
     Id id;
     Id outer;
-    std::optional<Call> call;      // A place has none, and stands behind the calls that it has received.
-    uint64_t unplaced_before = 0;  // For a place: `unplaced_calls_` when the outermost one was kept.
+    std::optional<Call> call;  // A place has none, and stands behind the calls that it has received.
   };
   using Entries = std::list<Entry>;
 
@@ -58,7 +57,6 @@ class CallOrder {
   std::function<void(Plan, Completion)> submit_;
   Entries entries_;  // The first is a place.
   std::map<Id, Entries::iterator> by_id_;
-  uint64_t unplaced_calls_ = 0;  // Those of callbacks that have no place.
   bool stopped_ = false;
 };
 

@@ -242,13 +242,12 @@ void Communicator::check_held_calls() {
     held_since_ = now;
     held_reporter_ = {};
   }
-  held_reporter_.check(now - *held_since_, membership_, 0,
-                       [] { return "for the callback of an earlier collective to return"; });
+  held_reporter_.check(now - *held_since_, membership_, 0, [] { return "for an earlier callback to return"; });
   timer_.fire_by(now + held_reporter_.time_left(now - *held_since_));
   if (now < *held_since_ + held->timeout) return timer_.fire_by(*held_since_ + held->timeout);
-  membership_.fail(Error(ErrorCode::deadline,
-                         fmt::format("on {}, a collective has waited {} for the callback of an earlier one to return",
-                                     membership_.name(rank_), to_string(held->timeout))));
+  membership_.fail(
+      Error(ErrorCode::deadline, fmt::format("on {}, a collective has waited {} for an earlier callback to return",
+                                             membership_.name(rank_), to_string(held->timeout))));
 }
 
 void Communicator::stop(const Error& error) {

@@ -99,13 +99,12 @@ void EagerExchange::deliver(int peer, Payload message) {
   if (entry == calls_.end()) return;
   Call& call = *entry->second;
   const auto mismatch = [&](const Signature& own, const Signature& other) {
-    return mismatch_in(call.sequence_,
-                       describe_mismatch(own, other, self(), membership_.name(peer), call.plan_->rivals));
+    return mismatch_in(call.sequence_, describe_mismatch(own, other, self(), membership_.name(peer)));
   };
   if (is_token != 0) {
     const auto token = take_header<ClosingBarrier::Token>(message.bytes);
     if (!message.bytes.empty()) {
-      if (const auto other = take_header<Signature>(message.bytes); !agree(call.plan_->call, other, call.plan_->rivals))
+      if (const auto other = take_header<Signature>(message.bytes); !agree(call.plan_->call, other))
         throw mismatch(call.plan_->call, other);
     }
     const ClosingBarrier::Token& known = call.barrier_->known();
@@ -124,7 +123,7 @@ void EagerExchange::deliver(int peer, Payload message) {
   if (found == call.links_.end() || !found->second.is_verified) {
     const Signature& own = found == call.links_.end() ? call.plan_->call : found->second.signature;
     const auto other = take_header<Signature>(message.bytes);
-    if (found == call.links_.end() || !agree(own, other, call.plan_->rivals)) throw mismatch(own, other);
+    if (found == call.links_.end() || !agree(own, other)) throw mismatch(own, other);
     found->second.is_verified = true;
     --call.unverified_;
   }

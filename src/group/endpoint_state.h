@@ -59,8 +59,6 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   /// Serves the transport until the operation is done or the limit has passed.
   void wait_for(const Operation::State& operation, Duration limit);
 
-  const std::shared_ptr<collective::CallbackCensus> census = std::make_shared<collective::CallbackCensus>();
-
  private:
   struct InOrderOfCalls {
     bool operator()(const OperationState& left, const OperationState& right) const {

@@ -15,6 +15,7 @@ namespace taketurns {
 using collective::Communicator;
 using collective::Completion;
 using collective::GroupState;
+using collective::Places;
 using collective::Plan;
 using collective::Regrouping;
 using Kind = Operation::State::Kind;
@@ -106,19 +107,23 @@ class Group::Implementation {
         change(std::move(change)),
         planner(rank, options.members),
         state_(*endpoint.state_),
-        group_(group ? std::move(group) : std::make_shared<GroupState>(endpoint.state_, state_.census)),
+        group_(group ? std::move(group) : std::make_shared<GroupState>(endpoint.state_)),
         trusts_closed_ports_(options.trust_closed_ports),
-        timeout_(options.timeout) {
-    group_->source = collective::source_for(options);
-  }
+        timeout_(options.timeout) {}
 
-  void open(const GroupOptions& options) { state_.open(group_, options, recording_in(group_)); }
+  const std::shared_ptr<GroupState>& state() const { return group_; }
+
+  void open(const GroupOptions& options) {
+    state_.open(group_, options, recording_in(group_));
+    Places::note_opened(group_);
+  }
 
   /// Until the generation has joined, its Group serves only to close it.
   static NextGroup begin(const GroupEndpoint& endpoint, bool wants_witness, std::function<void(Regrouping&)> action) {
     Group next(std::make_unique<Implementation>(endpoint, GroupOptions{.members = {endpoint.address()}}));
     const std::shared_ptr<GroupState>& group = next.implementation_->group_;
     Operation operation = endpoint.state_->open_next(group, wants_witness, recording_in(group), std::move(action));
+    Places::note_opened(group);
     return {std::move(next), std::move(operation)};
   }
 
@@ -165,7 +170,6 @@ class Group::Implementation {
   /// Callbacks may go on using the group until this returns. One that calls it cannot wait for those behind it.
   void close() noexcept {
     state_.close(group_);
-    group_->is_closed = true;
     if (Deliveries::is_callback_thread()) return;
     while (const size_t left = group_->operations_not_done) group_->operations_not_done.wait(left);
   }
@@ -189,12 +193,11 @@ class Group::Implementation {
     for (const Output& output : plan.outputs) collective::check_whole_elements(output.size(), type);
     plan.call.element = type;
     plan.call.label = label();
-    collective::sign_with_callback(plan, *group_);
-    return start(Kind::collective,
-                 [shared = std::make_shared<Plan>(std::move(plan)), place = collective::Place::current(*group_)](
-                     Communicator& communicator, Completion completion) {
-                   communicator.submit(std::move(*shared), std::move(completion), place);
-                 });
+    plan.call.is_from_callback = Places::is_in_a_callback() ? 1 : 0;
+    return start(Kind::collective, [shared = std::make_shared<Plan>(std::move(plan)), place = Places::current(*group_)](
+                                       Communicator& communicator, Completion completion) {
+      communicator.submit(std::move(*shared), std::move(completion), place);
+    });
   }
 
   void check_peer(int peer, std::string_view role) const {
@@ -391,6 +394,13 @@ NextGroup Group::begin_join(const GroupEndpoint& endpoint, GroupOptions options)
     options.member_names.insert(options.member_names.begin(), to_string(endpoint.address()));
   return Implementation::begin(endpoint, options.trust_closed_ports,
                                [options](Regrouping& regrouping) { regrouping.apply(options); });
+}
+
+void Operation::on_done(const std::vector<std::reference_wrapper<const Group>>& groups,
+                        std::function<void()> action) const {
+  Places::Groups states;
+  for (const Group& group : groups) states.push_back(group.implementation_->state());
+  state_->on_done(states, std::move(action));
 }
 
 Group NextGroup::get() {

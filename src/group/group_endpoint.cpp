@@ -223,7 +223,6 @@ void GroupEndpoint::State::post(std::shared_ptr<collective::GroupState> group,
 
 Operation GroupEndpoint::State::start(OperationState operation, std::function<void(const OperationState&)> action) {
   // It is not done before this callback has returned, or a chain of callbacks would nest without end.
-  // This empty callback has no name, since the same code runs outside a callback on another rank.
   if (Deliveries::in_callback()) operation->attach([] {});
   const auto begin = [&](Access& access) {
     if (has_failed_) return operation->end(deliveries(), failure_);

@@ -7,14 +7,12 @@
 #include <set>
 
 #include "collective/regrouping.h"
-#include "group/callback_name.h"
 #include "os/home_process.h"
 
 namespace taketurns::collective {
 
 struct GroupState {
-  GroupState(std::weak_ptr<GroupEndpoint::State> owner, std::shared_ptr<CallbackCensus> of_endpoint)
-      : endpoint(std::move(owner)), census(std::move(of_endpoint)) {}
+  explicit GroupState(std::weak_ptr<GroupEndpoint::State> owner) : endpoint(std::move(owner)) {}
 
   CallOrder::Id next_id() { return ++last_id; }
 
@@ -22,11 +20,6 @@ struct GroupState {
   const std::weak_ptr<GroupEndpoint::State> endpoint;  // It outlives every operation that has not ended.
   std::atomic<CallOrder::Id> last_id = CallOrder::kEnd;
   std::atomic<size_t> operations_not_done = 0;
-  std::atomic<bool> is_closed = false;
-  std::array<std::atomic<uint64_t>, kCallbackKinds> chains_begun{};  // By the kind of their first callback.
-  const std::shared_ptr<CallbackQueue> callbacks = std::make_shared<CallbackQueue>();
-  const std::shared_ptr<CallbackCensus> census;
-  std::atomic<CallbackSource> source;
 
   // These are used only with the endpoint locked.
   bool is_open = false;

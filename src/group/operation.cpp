@@ -6,7 +6,6 @@
 #include "base/despite_exceptions.h"
 #include "group/endpoint_state.h"
 #include "group/only_caller.h"
-#include "group/place.h"
 
 namespace taketurns {
 
@@ -194,23 +193,25 @@ bool Operation::redirect(Output data) const {
 }
 
 void Operation::on_done(std::function<void()> action) const {
-  using enum collective::CallbackKind;
-  action = named_callback(state_->group_, state_->kind_ == State::Kind::collective ? of_collective : of_message,
-                          std::move(action));
-  if (state_->kind_ != State::Kind::collective) {
-    state_->attention_.wait_from_now_on();
-    return state_->attach([&state = *state_, action = std::move(action)] {
-      state.spread_failure();
-      action();
-    });
-  }
-  if (state_->is_done()) return action();
-  state_->attach([place = std::make_shared<collective::Place>(state_->group_, state_->id_),
-                  action = std::move(action)] { place->fill(action); });
+  using collective::Places;
+  const bool has_place = state_->kind_ == State::Kind::collective && Places::may_call(*state_->group_);
+  state_->on_done(has_place ? Places::Groups{state_->group_} : Places::Groups(), std::move(action));
+}
+
+void Operation::State::on_done(const collective::Places::Groups& groups, std::function<void()> action) {
+  auto places = std::make_shared<collective::Places>(groups);
+  if (kind_ != Kind::collective) attention_.wait_from_now_on();
+  auto callback = [this, places, action = std::move(action)] {
+    spread_failure();
+    places->fill(action);
+  };
+  if (is_done()) return callback();
+  std::exchange(places, nullptr)->keep(*group_, id_);
+  attach(std::move(callback));
 }
 
 void Operation::notify(std::function<void()> action) const {
-  state_->attach(named_callback(state_->group_, collective::CallbackKind::notification, std::move(action)));
+  state_->attach([action = std::move(action)] { collective::Places(collective::Places::Groups()).fill(action); });
 }
 
 void Operation::State::attach(std::function<void()> action) {

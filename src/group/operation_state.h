@@ -7,7 +7,7 @@
 #include "base/steady_condition.h"
 #include "engine/deliveries.h"
 #include "group/attention.h"
-#include "group/group_state.h"
+#include "group/place.h"
 
 namespace taketurns {
 
@@ -31,6 +31,7 @@ class Operation::State : public std::enable_shared_from_this<State> {
   bool has_begun = false;  // Whether its group has been given it. The endpoint's lock guards this.
   /// Adds a callback, or runs it if the operation is done.
   void attach(std::function<void()> action);
+  void on_done(const collective::Places::Groups& groups, std::function<void()> action);
 
  private:
   friend class Operation;

@@ -1,5 +1,6 @@
 #include "group/place.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/despite_exceptions.h"
@@ -8,42 +9,76 @@
 namespace taketurns::collective {
 namespace {
 
-/// While it lives, this thread fills the place.
+/// While it lives, this thread fills the places.
 struct Filling {
-  explicit Filling(const Place& place) : outer(std::exchange(filled, &place)) {}
+  explicit Filling(Places& places) : outer(std::exchange(filled, &places)) {}
   Filling(const Filling&) = delete;
   ~Filling() { filled = outer; }
 
-  static inline thread_local const Place* filled = nullptr;
-  const Place* outer;
+  static inline thread_local Places* filled = nullptr;
+  Places* outer;
 };
 
 }  // namespace
 
-Place::Place(std::shared_ptr<GroupState> group, CallOrder::Id call) : group_(std::move(group)), id_(group_->next_id()) {
-  if (const auto endpoint = group_->endpoint.lock()) {
-    endpoint->post(group_, [id = id_, outer = current(*group_), call](Communicator& communicator) {
+Places::Places(const Groups& groups) {
+  for (const std::shared_ptr<GroupState>& group : groups) {
+    if (find(*group) == nullptr) places_.push_back({group, current(*group)});
+  }
+}
+
+Places::~Places() {
+  for (const Place& place : places_) {
+    // If this fails, the calls that are held time out.
+    despite_exceptions([&] {
+      if (const auto endpoint = place.is_kept ? place.group->endpoint.lock() : nullptr)
+        endpoint->post(place.group, [id = place.id](Communicator& communicator) { communicator.give_up_place(id); });
+    });
+  }
+}
+
+void Places::keep(const GroupState& home, CallOrder::Id operation) {
+  for (Place& place : places_) keep(place, place.group.get() == &home ? operation : CallOrder::kEnd);
+}
+
+void Places::keep(Place& place, CallOrder::Id call) {
+  const CallOrder::Id outer = std::exchange(place.id, place.group->next_id());
+  place.is_kept = true;
+  if (const auto endpoint = place.group->endpoint.lock()) {
+    endpoint->post(place.group, [id = place.id, outer, call](Communicator& communicator) {
       communicator.keep_place(id, outer, call);
     });
   }
 }
 
-Place::~Place() {
-  // If this fails, the calls that are held time out.
-  despite_exceptions([this] {
-    if (const auto endpoint = group_->endpoint.lock())
-      endpoint->post(group_, [id = id_](Communicator& communicator) { communicator.give_up_place(id); });
-  });
-}
-
-void Place::fill(const std::function<void()>& calls) const {
+void Places::fill(const std::function<void()>& callback) {
   const Filling filling(*this);
-  calls();
+  callback();
 }
 
-CallOrder::Id Place::current(const GroupState& group) {
-  const Place* place = Filling::filled;
-  return place != nullptr && place->group_.get() == &group ? place->id_ : CallOrder::kEnd;
+const Places::Place* Places::find(const GroupState& group) const {
+  const auto place = std::ranges::find(places_, &group, [](const Place& each) { return each.group.get(); });
+  return place != places_.end() ? &*place : nullptr;
+}
+
+bool Places::is_in_a_callback() { return Filling::filled != nullptr || Deliveries::in_callback(); }
+
+bool Places::may_call(const GroupState& group) {
+  return Filling::filled != nullptr ? Filling::filled->find(group) != nullptr : !Deliveries::in_callback();
+}
+
+CallOrder::Id Places::current(const GroupState& group) {
+  if (!may_call(group)) {
+    throw Error(ErrorCode::invalid_argument,
+                "a callback may start collectives, or keep places for them, only in groups where it has a place; "
+                "attach it, and any callback that attaches it, with on_done({group, ...}, action)");
+  }
+  return Filling::filled != nullptr ? Filling::filled->find(group)->id : CallOrder::kEnd;
+}
+
+void Places::note_opened(const std::shared_ptr<GroupState>& group) {
+  if (Filling::filled != nullptr)
+    keep(Filling::filled->places_.emplace_back(Place{group, CallOrder::kEnd}), CallOrder::kEnd);
 }
 
 }  // namespace taketurns::collective

@@ -4,22 +4,43 @@
 
 namespace taketurns::collective {
 
-/// A place in a group's CallOrder, which is kept for as long as this lives. Any thread may use it.
-class Place {
+/// The places that one callback holds in groups' CallOrders, until this is destroyed.
+///
+/// A callback runs at another moment on each rank, so it may use only these. That goes too for one that runs at once,
+/// within another that has further places.
+class Places {
  public:
-  /// Keeps a place for the callback of this call.
-  Place(std::shared_ptr<GroupState> group, CallOrder::Id call);
-  Place(const Place&) = delete;
-  ~Place();
+  using Groups = std::vector<std::shared_ptr<GroupState>>;
 
-  /// Runs `calls`. The group's collectives that it starts on this thread go in the place.
-  void fill(const std::function<void()>& calls) const;
-  /// The place that the calling thread is filling in this group, or else the end.
+  /// Finds where the calling thread's next call would come in each group. Throws as current() does.
+  explicit Places(const Groups& groups);
+  Places(const Places&) = delete;
+  ~Places();
+
+  /// Holds later calls back, for a callback that does not run at once. It follows this operation of `home`.
+  void keep(const GroupState& home, CallOrder::Id operation);
+  /// Runs the callback. The collectives that it starts on this thread go in these places.
+  void fill(const std::function<void()>& callback);
+
+  static bool is_in_a_callback();
+  static bool may_call(const GroupState& group);
+  /// The place that the calling thread is filling in this group, or the end if it runs no callback. Throws
+  /// Error(invalid_argument) if it runs one that has no place there.
   static CallOrder::Id current(const GroupState& group);
+  /// A callback has the first place in a group that it opens.
+  static void note_opened(const std::shared_ptr<GroupState>& group);
 
  private:
-  const std::shared_ptr<GroupState> group_;
-  const CallOrder::Id id_;
+  struct Place {
+    std::shared_ptr<GroupState> group;
+    CallOrder::Id id;
+    bool is_kept = false;  // Otherwise `id` is the attaching thread's own place.
+  };
+
+  static void keep(Place& place, CallOrder::Id call);
+  const Place* find(const GroupState& group) const;
+
+  std::vector<Place> places_;
 };
 
 }  // namespace taketurns::collective

@@ -84,8 +84,6 @@ struct Plan {
   }
 
   Signature call;
-  /// For a call from a callback: the sources of other threads' unfinished callbacks, which no order relates to it.
-  std::vector<CallbackSource> rivals;
   ReduceKernel kernel = nullptr;
   /// What this rank reads and writes. Each list is empty, or has one buffer, or a block for each rank.
   std::vector<Input> inputs;

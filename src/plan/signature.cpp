@@ -14,21 +14,12 @@ std::string describe(const Label& label) {
   return text.empty() ? "no label" : fmt::format("the label \"{}\"", text);
 }
 
-bool have_one_caller(const Signature& own, const Signature& other, std::span<const CallbackSource> rivals) {
-  const auto fits_better = [&](const CallbackSource& rival) {
-    return (rival.name == other.source.name && own.source.name != rival.name) ||
-           (rival.group == other.source.group && own.source.group != rival.group);
-  };
-  if (std::ranges::any_of(rivals, fits_better) || own.caller.has_swapped_with(other.caller)) return false;
-  return own.callback == other.callback || own.caller.is_in_order_with(other.caller);
-}
-
 }  // namespace
 
-bool agree(const Signature& own, const Signature& other, std::span<const CallbackSource> rivals) {
+bool agree(const Signature& own, const Signature& other) {
   return std::memcmp(&own, &other, offsetof(Signature, sent)) == 0 && own.sent == other.expected &&
          own.expected == other.sent && own.element.goes_with(other.element) && own.label == other.label &&
-         have_one_caller(own, other, rivals);
+         own.is_from_callback == other.is_from_callback;
 }
 
 std::string describe(const Signature& call) {
@@ -54,18 +45,13 @@ std::string describe(const Signature& call) {
 }
 
 std::string describe_mismatch(const Signature& own, const Signature& other, const std::string& self,
-                              const std::string& peer, std::span<const CallbackSource> rivals) {
+                              const std::string& peer) {
   const std::string call = describe(own);
   if (call != describe(other)) return fmt::format("{} called {}, but {} called {}", self, call, peer, describe(other));
   constexpr std::string_view kRule = "The ranks must make each call in the same place, and in the same order";
-  if (const bool is_own = own.caller.is_callback(); is_own != other.caller.is_callback()) {
+  if (const bool is_own = own.is_from_callback != 0; own.is_from_callback != other.is_from_callback) {
     return fmt::format("{} called {} in a callback, but {} did not. {}", is_own ? self : peer, call,
                        is_own ? peer : self, kRule);
-  }
-  if (!have_one_caller(own, other, rivals)) {
-    return fmt::format(
-        "{} and {} called {} in different callbacks. {}. Use notify for a callback that starts no collective", self,
-        peer, call, kRule);
   }
   if (own.label != other.label) {
     return fmt::format("{} called {} with {}, but {} with {}. {}", self, call, describe(own.label), peer,

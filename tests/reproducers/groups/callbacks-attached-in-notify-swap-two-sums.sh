@@ -1,7 +1,7 @@
 #!/bin/bash
-# Two ranks run the same program. Each awaits two headers. A header's callback starts no collective, so it uses `notify`, as the manual
-# says. It receives the body, whose `on_done` starts an all-reduce. The headers come in different orders at the two ranks, so the bodies'
-# callbacks are named by arrival, and the sums are swapped with no error. CONTROL=1 sends them in the same order.
+# Two ranks run the same program. Each awaits two headers with `notify`, which receives the body, whose `on_done` starts an all-reduce.
+# The headers come in different orders at the two ranks, so the sums must be refused, or they are swapped with no error.
+# CONTROL=1 sends them in the same order.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
 int main() {

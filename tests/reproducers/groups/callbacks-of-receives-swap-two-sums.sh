@@ -14,11 +14,11 @@ int main() {
     try {
       group.barrier().wait();
       for (int tag : {0, 1}) {
-        group.receive(bytes(notes[tag]), 1 - rank, tag).on_done([&, tag] {
+        group.receive(bytes(notes[tag]), 1 - rank, tag).on_done({group}, [&, tag] {
           try {
             group.all_reduce(bytes(sums[tag]), DataType::int32).on_done([&] { ++ended; });
           } catch (const Error& error) {
-            printf("rank %d was told: %s\n", rank, error.what()), leave(0);
+            printf("rank %d was told: %s\n", rank, error.what()), ++shared[0], leave(0);
           }
         });
       }
@@ -28,11 +28,11 @@ int main() {
       printf("rank %d got %d and %d, for 2 and 2000\n", rank, sums[0][0], sums[1][0]);
       shared[0] += sums[0][0] != 2 || sums[1][0] != 2000;
     } catch (const Error& error) {
-      printf("rank %d was told: %s\n", rank, error.what());  // A clear error is not a wrong answer.
+      printf("rank %d was told: %s\n", rank, error.what()), ++shared[0];
     }
   }), 30s);
   if (std::ranges::count(statuses, 0) != 2 && shared[0] == 0) puts("a rank did not finish"), leave(2);
-  printf("ranks with wrong sums and no error: %ld of 2\n", shared[0].load());
+  printf("ranks without the right sums: %ld of 2\n", shared[0].load());
   leave(shared[0] > 0);
 }
 CPP

@@ -1,6 +1,6 @@
 #!/bin/bash
-# As callbacks-of-receives-swap-two-sums, but each rank has two endpoints, with one receive on each. The two callbacks then get one
-# name, so one rank's first buffer is summed with the other's second, with no error. CONTROL=1 sends the messages in the same order.
+# As callbacks-of-receives-swap-two-sums, but each rank has two endpoints, with one receive on each.
+# CONTROL=1 sends the messages in the same order.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
 int main() {
@@ -18,11 +18,11 @@ int main() {
     try {
       group.barrier().wait();
       for (int which : {0, 1}) {
-        groups[which]->receive(bytes(notes[which]), 1 - rank, 0).on_done([&, which] {
+        groups[which]->receive(bytes(notes[which]), 1 - rank, 0).on_done({group}, [&, which] {
           try {
             group.all_reduce(bytes(sums[which]), DataType::int32).notify([&] { ++ended; });
           } catch (const Error& error) {
-            printf("rank %d was told: %s\n", rank, error.what()), leave(0);
+            printf("rank %d was told: %s\n", rank, error.what()), ++shared[0], leave(0);
           }
         });
       }
@@ -32,11 +32,11 @@ int main() {
       printf("rank %d got %d and %d, for 2 and 2000\n", rank, sums[0][0], sums[1][0]);
       shared[0] += sums[0][0] != 2 || sums[1][0] != 2000;
     } catch (const Error& error) {
-      printf("rank %d was told: %s\n", rank, error.what());  // A clear error is not a wrong answer.
+      printf("rank %d was told: %s\n", rank, error.what()), ++shared[0];
     }
   }), 30s);
   if (std::ranges::count(statuses, 0) != 2 && shared[0] == 0) puts("a rank did not finish"), leave(2);
-  printf("ranks with wrong sums and no error: %ld of 2\n", shared[0].load());
+  printf("ranks without the right sums: %ld of 2\n", shared[0].load());
   leave(shared[0] > 0);
 }
 CPP

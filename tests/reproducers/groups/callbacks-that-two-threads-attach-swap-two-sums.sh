@@ -1,6 +1,5 @@
 #!/bin/bash
-# collectives.md: callbacks of receives that start collectives must run in the same order on every rank, or the group fails.
-# Two ranks attach two such callbacks in the same order, but each from a task of its own, as a thread pool would. The messages
+# Two ranks attach two callbacks of receives, which sum, in the same order, but each from a task of its own, as a thread pool would. The messages
 # come in different orders, and the sums are swapped with no error. CONTROL=1 attaches both from one thread.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
@@ -16,7 +15,7 @@ int main() {
       group.barrier().wait();
       for (int tag : {0, 1}) {
         std::async(control ? std::launch::deferred : std::launch::async, [&] {
-          group.receive(bytes(notes[tag]), 1 - rank, tag).on_done([&, tag] {
+          group.receive(bytes(notes[tag]), 1 - rank, tag).on_done({group}, [&, tag] {
             group.all_reduce(bytes(sums[tag]), DataType::int32).notify([&] { ++ended; });
           });
         }).get();
@@ -27,11 +26,11 @@ int main() {
       printf("rank %d got %d and %d, for 2 and 2000\n", rank, sums[0][0], sums[1][0]);
       shared[0] += sums[0][0] != 2 || sums[1][0] != 2000;
     } catch (const Error& error) {
-      printf("rank %d was told: %s\n", rank, error.what());  // A clear error is not a wrong answer.
+      printf("rank %d was told: %s\n", rank, error.what()), ++shared[0];
     }
   }), 30s);
   if (std::ranges::count(statuses, 0) != 2 && shared[0] == 0) puts("a rank did not finish"), leave(2);
-  printf("ranks with wrong sums and no error: %ld of 2\n", shared[0].load());
+  printf("ranks without the right sums: %ld of 2\n", shared[0].load());
   leave(shared[0] > 0);
 }
 CPP

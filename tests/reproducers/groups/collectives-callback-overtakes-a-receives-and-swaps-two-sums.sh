@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two ranks run the same single-threaded program. Each posts a receive and starts a barrier, computes, and then attaches an
 # `on_done` to each, which sums a buffer of its own. One rank's message is late, so there the barrier's callback runs first.
-# The group must fail, or pair the sums rightly. But each buffer is summed with the other one, with no error.
+# Each buffer is summed with the other one, with no error.
 # CONTROL=1 sends both messages in time.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
@@ -19,7 +19,7 @@ int main() {
       const Operation received = group.receive(bytes(incoming), 1 - rank), met = group.barrier();
       if (!is_late) group.send(bytes(outgoing), 1 - rank);
       sleep_for(500ms);
-      received.on_done([&] { sum(0); });
+      received.on_done({group}, [&] { sum(0); });
       met.on_done([&] { sum(1); });
       if (is_late) sleep_for(500ms), group.send(bytes(outgoing), 1 - rank);
       while (ended < 2) sleep_for(1ms);
@@ -27,11 +27,11 @@ int main() {
       printf("rank %d got %d and %d, for 2 and 2000\n", rank, sums[0][0], sums[1][0]);
       shared[0] += sums[0][0] != 2 || sums[1][0] != 2000;
     } catch (const Error& error) {
-      printf("rank %d was told: %s\n", rank, error.what());  // A clear error is not a wrong answer.
+      printf("rank %d was told: %s\n", rank, error.what()), ++shared[0];
     }
   }), 30s);
   if (std::ranges::count(statuses, 0) != 2 && shared[0] == 0) puts("a rank did not finish"), leave(2);
-  printf("ranks with wrong sums and no error: %ld of 2\n", shared[0].load());
+  printf("ranks without the right sums: %ld of 2\n", shared[0].load());
   leave(shared[0] > 0);
 }
 CPP

@@ -24,7 +24,7 @@ int main() {
       };
       try {
         for (int side : {0, 1}) {
-          group.receive(bytes(halos[side]), (rank + 1 + side) % 3, 0).on_done([&] {
+          group.receive(bytes(halos[side]), (rank + 1 + side) % 3, 0).on_done({group}, [&] {
             if (--missing == 0 && !control) start_sum();
           });
         }

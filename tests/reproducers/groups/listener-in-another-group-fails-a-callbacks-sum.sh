@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0 keeps a spare receive posted in the world, with `notify`, as the guide advises for a callback that starts no collective.
-# All ranks sum in a subgroup, and its `on_done` sums in the world. The group fails with `incompatible`, since the listener has
-# changed how rank 0 numbers its groups. Release 0.4 runs this. CONTROL=1 has no listener.
+# All ranks sum in a subgroup, and its `on_done` sums in the world. The group fails with `incompatible`.
+# CONTROL=1 has no listener.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
 int main() {
@@ -15,7 +15,7 @@ int main() {
       if (rank == 0 && !control) world.receive(bytes(request)).notify([] {});
       std::optional<Operation> outer;
       const Operation first = inner.all_reduce(bytes(part), DataType::int32);
-      first.on_done([&] { outer = world.all_reduce(bytes(part), DataType::int32); });
+      first.on_done({world}, [&] { outer = world.all_reduce(bytes(part), DataType::int32); });
       first.wait();
       outer->wait();
       shared[0] += part[0] == 4;

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Three ranks form a ring, with a group for each link. Each has one callback, of the receive from its predecessor, which starts
-# the job's only sum. Another thread has merely asked to be notified of a stop message on the other link. That notification, which
-# may start no collective, counts as a rival, and the job fails "in different callbacks". CONTROL=1 asks from the main thread.
+# the job's only sum. Another thread has merely asked to be notified of a stop message on the other link. The job fails.
+# CONTROL=1 asks from the main thread.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
 #include <future>
@@ -24,7 +24,7 @@ int main() {
     std::promise<Operation> started;
     try {
       world.barrier().wait();
-      before->receive(bytes(input), 0, 0).on_done([&] { started.set_value(world.all_reduce(bytes(sum), DataType::int32)); });
+      before->receive(bytes(input), 0, 0).on_done({world}, [&] { started.set_value(world.all_reduce(bytes(sum), DataType::int32)); });
       std::async(control ? std::launch::deferred : std::launch::async, [&] { after->receive(bytes(stop), 1, 9).notify([] {}); }).get();
       sleep_for(300ms);
       after->send(bytes(note), 1, 0).wait();

@@ -1,8 +1,7 @@
 #!/bin/bash
 # Rank 0 sends rank 1 a message, with an `on_done` that starts nothing, and that is long over. Both ranks then post two receives,
-# and the `on_done` of each sums a buffer of its own. At rank 1 the second message comes first, so the group must fail. But the counts
-# of callbacks differ by one, so rank 0's first has the name of rank 1's second, and the sums are mixed.
-# CONTROL=1 attaches nothing to the first send, and gets the error.
+# and the `on_done` of each sums a buffer of its own. At rank 1 the second message comes first, and the sums are mixed.
+# CONTROL=1 attaches nothing to the first send.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
 int main() {
@@ -17,7 +16,7 @@ int main() {
       if (rank == 0 && !control) first.on_done([] {});
       first.wait();
       for (const int tag : {0, 1}) {
-        group.receive(bytes(incoming[tag]), 1 - rank, tag).on_done([&, tag] {
+        group.receive(bytes(incoming[tag]), 1 - rank, tag).on_done({group}, [&, tag] {
           group.all_reduce(bytes(sums[tag]), DataType::int32).notify([&] { ++ended; });
         });
       }
@@ -27,11 +26,11 @@ int main() {
       printf("rank %d got %d and %d, for 2 and 2000\n", rank, sums[0][0], sums[1][0]);
       shared[0] += sums[0][0] != 2 || sums[1][0] != 2000;
     } catch (const Error& error) {
-      printf("rank %d was told: %s\n", rank, error.what());  // A clear error is not a wrong answer.
+      printf("rank %d was told: %s\n", rank, error.what()), ++shared[0];
     }
   }), 30s);
   if (std::ranges::count(statuses, 0) != 2 && shared[0] == 0) puts("a rank did not finish"), leave(2);
-  printf("ranks with wrong sums and no error: %ld of 2\n", shared[0].load());
+  printf("ranks without the right sums: %ld of 2\n", shared[0].load());
   leave(shared[0] > 0);
 }
 CPP

@@ -1,8 +1,7 @@
 #!/bin/bash
 # Two ranks run the same single-threaded program, but rank 0 once logs the end of a barrier with `notify`. Each then posts a receive
-# in two groups, and the `on_done` of each sums a buffer of its own in the world. The messages come in different orders, so the group
-# must fail. But the `notify` has swapped the groups' numbers on rank 0, so the callbacks' names match, and the sums are mixed.
-# CONTROL=1 has no `notify`, and gets the error.
+# in two groups, and the `on_done` of each sums a buffer of its own in the world. The messages come in different orders, and the
+# sums are mixed. CONTROL=1 has no `notify`.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
 int main() {
@@ -20,7 +19,7 @@ int main() {
       if (rank == 0 && !control) met.notify([] { puts("the ranks have met"); });
       met.wait();
       for (const int index : {0, 1}) {
-        groups[index].receive(bytes(incoming[index]), 1 - rank).on_done([&, index] {
+        groups[index].receive(bytes(incoming[index]), 1 - rank).on_done({world}, [&, index] {
           world.all_reduce(bytes(sums[index]), DataType::int32).notify([&] { ++ended; });
         });
       }
@@ -30,11 +29,11 @@ int main() {
       printf("rank %d got %d and %d, for 2 and 2000\n", rank, sums[0][0], sums[1][0]);
       shared[0] += sums[0][0] != 2 || sums[1][0] != 2000;
     } catch (const Error& error) {
-      printf("rank %d was told: %s\n", rank, error.what());  // A clear error is not a wrong answer.
+      printf("rank %d was told: %s\n", rank, error.what()), ++shared[0];
     }
   }), 30s);
   if (std::ranges::count(statuses, 0) != 2 && shared[0] == 0) puts("a rank did not finish"), leave(2);
-  printf("ranks with wrong sums and no error: %ld of 2\n", shared[0].load());
+  printf("ranks without the right sums: %ld of 2\n", shared[0].load());
   leave(shared[0] > 0);
 }
 CPP

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0 has once attached an `on_done` to a barrier, and rank 1 has not. Two sums then follow, one from a chain through another group, and
-# one from a callback with a place. The ranks make them in different orders, so the second must fail. But a call with a place does not count
-# as overtaking, and both sums are mixed. CONTROL=1 attaches nothing to the first barrier, and gets the error.
+# one from a callback of the world's barrier. The ranks make them in different orders, and both sums are mixed.
+# CONTROL=1 attaches nothing to the first barrier.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
 int main() {
@@ -19,7 +19,7 @@ int main() {
       start.wait();
       const Operation first = world.barrier(), second = world.barrier();
       if (rank == 0) sleep_for(300ms);
-      first.on_done([&] { other.barrier().on_done([&] { sum(0); }); });
+      first.on_done({other, world}, [&] { other.barrier().on_done({world}, [&] { sum(0); }); });
       if (rank == 0) sleep_for(300ms);
       second.on_done([&] { sum(1); });
       while (ended < 2) sleep_for(1ms);
@@ -27,11 +27,11 @@ int main() {
       printf("rank %d got %d and %d, for 2 and 2000\n", rank, sums[0][0], sums[1][0]);
       shared[0] += sums[0][0] != 2 || sums[1][0] != 2000;
     } catch (const Error& error) {
-      printf("rank %d was told: %s\n", rank, error.what());  // A clear error is not a wrong answer.
+      printf("rank %d was told: %s\n", rank, error.what()), ++shared[0];
     }
   }), 30s);
   if (std::ranges::count(statuses, 0) != 2 && shared[0] == 0) puts("a rank did not finish"), leave(2);
-  printf("ranks with wrong sums and no error: %ld of 2\n", shared[0].load());
+  printf("ranks without the right sums: %ld of 2\n", shared[0].load());
   leave(shared[0] > 0);
 }
 CPP

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two of three ranks have a subgroup, in which they once chain two collectives with `on_done`, as the manual shows. Later, with nothing
-# under way, all three chain a sum of one whole group to a sum of another. Release 0.4 sums rightly. Now the group fails, since the
-# callback's name counts the subgroup. CONTROL=1 makes the subgroup's two calls without a callback.
+# under way, all three chain a sum of one whole group to a sum of another. The group fails.
+# CONTROL=1 makes the subgroup's two calls without a callback.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
 int main() {
@@ -18,7 +18,7 @@ int main() {
       std::optional<Operation> next;
       const auto go_on = [&] { next = second.all_reduce(bytes(sum), DataType::int32); };
       const Operation operation = first.all_reduce(bytes(sum), DataType::int32);
-      if (is_chained) operation.on_done(go_on);
+      if (is_chained) operation.on_done({second}, go_on);
       operation.wait();
       if (!is_chained) go_on();
       next->wait();

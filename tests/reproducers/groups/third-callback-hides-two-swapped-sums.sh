@@ -1,7 +1,6 @@
 #!/bin/bash
-# Rank 0 has once attached an `on_done` that the other has not. Two receives' callbacks then sum, in different orders, so the second sum
-# must fail. But a barrier's callback has called the group while they waited, so all four count as overtaken, and both sums are mixed.
-# CONTROL=1 leaves that barrier out, and gets the error.
+# Rank 0 has once attached an `on_done` that the other has not. Two receives' callbacks then sum, in different orders, while a barrier's
+# callback calls the group too. Both sums are mixed. CONTROL=1 leaves that barrier out.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
 int main() {
@@ -16,7 +15,7 @@ int main() {
       if (rank == 0) first.on_done([] {});
       first.wait();
       for (const int tag : {0, 1}) {
-        group.receive(bytes(incoming[tag]), 1 - rank, tag).on_done([&, tag] {
+        group.receive(bytes(incoming[tag]), 1 - rank, tag).on_done({group}, [&, tag] {
           group.all_reduce(bytes(sums[tag]), DataType::int32).notify([&] { ++ended; });
         });
       }
@@ -27,11 +26,11 @@ int main() {
       printf("rank %d got %d and %d, for 2 and 2000\n", rank, sums[0][0], sums[1][0]);
       shared[0] += sums[0][0] != 2 || sums[1][0] != 2000;
     } catch (const Error& error) {
-      printf("rank %d was told: %s\n", rank, error.what());  // A clear error is not a wrong answer.
+      printf("rank %d was told: %s\n", rank, error.what()), ++shared[0];
     }
   }), 30s);
   if (std::ranges::count(statuses, 0) != 2 && shared[0] == 0) puts("a rank did not finish"), leave(2);
-  printf("ranks with wrong sums and no error: %ld of 2\n", shared[0].load());
+  printf("ranks without the right sums: %ld of 2\n", shared[0].load());
   leave(shared[0] > 0);
 }
 CPP

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two hosts of two ranks sum two buckets. The `on_done` of each bucket's sum within the host starts a reduce-scatter in the world, whose
 # own `on_done` has a place and gathers. The buckets' callbacks run in the same order on every rank, and the place fixes the rest. But one
-# host computes its second bucket later, so only the other host's gather counts as overtaken, and the group fails with `incompatible`.
+# host computes its second bucket later, and the group fails with `incompatible`.
 # CONTROL=1 delays the second bucket on both hosts.
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'
@@ -19,7 +19,7 @@ int main() {
       for (const int at : {0, 1}) {
         if (at == 1 && (rank >= 2 || control)) sleep_for(500ms);
         const Output bucket = bytes(buckets[at]), part = bytes(parts[at]);
-        host.all_reduce(bucket, DataType::int32).on_done([&, bucket, part] {
+        host.all_reduce(bucket, DataType::int32).on_done({world}, [&, bucket, part] {
           world.reduce_scatter(split_evenly(Input(bucket), 4), part, DataType::int32).on_done([&, bucket, part] {
             world.all_gather(part, split_evenly(bucket, 4)).notify([&] { ++ended; });
           });

@@ -213,7 +213,7 @@ TEST(HeldCalls, TimeOutBehindACallbackThatNeverReturns) {
   job.keep_place(0);
   job.all_reduce(0, 10);
   job.pass(kTimeout + 1ms);
-  EXPECT_THAT(job.error_of(0), HasSubstr("callback of an earlier one"));
+  EXPECT_THAT(job.error_of(0), HasSubstr("an earlier callback"));
 }
 
 }  // namespace

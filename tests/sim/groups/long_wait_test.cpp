@@ -82,7 +82,7 @@ TEST_F(LongWait, MessagesNameTheirPeersUnlessNobodyWaits) {
 TEST_F(LongWait, ACollectiveBehindACallbackSaysSo) {
   job.keep_place(kRank);
   barrier(kRank);
-  EXPECT_THAT(log_after(31s), ElementsAre(EndsWith("30s for the callback of an earlier collective to return")));
+  EXPECT_THAT(log_after(31s), ElementsAre(EndsWith("30s for an earlier callback to return")));
 }
 
 }  // namespace

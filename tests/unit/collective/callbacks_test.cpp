@@ -213,7 +213,7 @@ TEST_P(Callbacks, DoNotNest) {
   bool has_returned = false;
   Group own(job.endpoints[0], {0, {job.members[0]}, "own"});
   const Operation barrier = job.groups[0]->barrier();
-  barrier.on_done([&] {
+  barrier.on_done({own}, [&] {
     own.barrier().on_done([&] { EXPECT_TRUE(has_returned); });
     has_returned = true;
   });

@@ -1,0 +1,242 @@
+// The places that callbacks hold in the groups that they name, and the refusal of their other collectives.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <future>
+#include <random>
+#include <thread>
+
+#include "collective/local_job.h"
+#include "support/throws_error.h"
+
+namespace taketurns {
+namespace {
+
+using GroupList = std::vector<std::reference_wrapper<const Group>>;
+
+auto is_refused() { return throws_error(ErrorCode::invalid_argument, "on_done({group, ...}, action)"); }
+
+/// Two ranks in two groups, whose callbacks run on different threads.
+class NamedGroups : public testing::Test {
+ protected:
+  Group& group(int rank, int index = 0) { return *jobs[index].groups[rank]; }
+
+  void meet() {
+    for (LocalJob& job : jobs) job.run([](Group& each, int) { return each.barrier(); });
+  }
+
+  /// Attaches a callback to a message, which runs later on rank 0 and at once on rank 1. Returns once both have run.
+  void after_a_message(const std::function<void(const Operation&, int rank)>& attach) {
+    const Operation receive = group(0).receive({}, 1);
+    attach(receive, 0);
+    const Operation send = group(1).send({}, 0);
+    send.wait();
+    attach(send, 1);
+    receive.wait();
+  }
+
+  std::vector<Numbers> data{{1}, {1}};
+  std::array<LocalJob, 2> jobs{LocalJob(FlowTransport::udp, 2), LocalJob(FlowTransport::shared_memory, 2)};
+};
+
+TEST_F(NamedGroups, AMessagesCallbackHasNoPlaceByDefault) {
+  after_a_message([&](const Operation& message, int rank) {
+    message.on_done([&, rank] {
+      EXPECT_THAT([&] { group(rank).barrier(); }, is_refused());
+      data[rank][0] = 0;
+    });
+  });
+  EXPECT_EQ(data, std::vector<Numbers>(2, {0}));
+  meet();
+}
+
+TEST_F(NamedGroups, ACollectivesCallbackHasNoPlaceInAnotherGroupAndANotificationHasNone) {
+  std::atomic<int> runs = 0;
+  for (const int rank : {0, 1}) {
+    const Operation barrier = group(rank).barrier();
+    if (rank == 1) barrier.wait();
+    const auto call = [&, rank](int index) {
+      EXPECT_THAT([&] { group(rank, index).barrier(); }, is_refused());
+      ++runs;
+    };
+    barrier.on_done([=] { call(1); });
+    barrier.notify([=] { call(0); });
+  }
+  meet();
+  EXPECT_EQ(runs, 4);
+}
+
+// Whether the inner one runs at once depends on the rank.
+TEST_F(NamedGroups, ACallbackLendsNoPlaceToOneThatRunsWithinIt) {
+  after_a_message([&](const Operation& message, int rank) {
+    message.on_done({group(rank)}, [&, message, rank] {
+      message.on_done([&] { EXPECT_THAT([&] { group(rank).barrier(); }, is_refused()); });
+      group(rank).all_reduce(bytes(data[rank]), DataType::int32);
+    });
+  });
+  meet();
+  EXPECT_EQ(data, std::vector<Numbers>(2, {2}));
+}
+
+TEST_F(NamedGroups, ACallbackGivesNoPlaceThatItLacks) {
+  const std::vector<Operation> others = jobs[1].start([](Group& each, int) { return each.barrier(); });
+  meet();
+  after_a_message([&](const Operation& message, int rank) {
+    message.on_done({group(rank)}, [&, rank] {
+      EXPECT_THAT([&] { others[rank].on_done({group(rank), group(rank, 1)}, [] { ADD_FAILURE(); }); }, is_refused());
+      others[rank].on_done([&] { EXPECT_THAT([&] { group(rank, 1).barrier(); }, is_refused()); });
+    });
+  });
+  meet();
+}
+
+TEST_F(NamedGroups, ACallbackMayUseAGroupThatItOpens) {
+  std::array<std::optional<Group>, 2> opened;
+  after_a_message([&](const Operation& message, int rank) {
+    message.on_done([&, rank] {
+      opened[rank].emplace(jobs[0].endpoints[rank], GroupOptions{rank, jobs[0].members, "opened"});
+      opened[rank]->all_reduce(bytes(data[rank]), DataType::int32);
+    });
+  });
+  for (const Operation& each : {opened[0]->barrier(), opened[1]->barrier()}) each.wait();
+  EXPECT_EQ(data, std::vector<Numbers>(2, {2}));
+}
+
+TEST_F(NamedGroups, ACallbackMayGoOnInAGenerationThatItAsksFor) {
+  std::array<std::optional<NextGroup>, 2> changes;
+  std::array<std::optional<Group>, 2> next;
+  after_a_message([&](const Operation& message, int rank) {
+    message.on_done([&, rank] {
+      changes[rank].emplace(group(rank).begin_change({})).operation().on_done([&, rank] {
+        next[rank].emplace(changes[rank]->get()).all_reduce(bytes(data[rank]), DataType::int32);
+      });
+    });
+  });
+  for (const auto& change : changes) change->operation().wait();
+  for (const Operation& each : {next[0]->barrier(), next[1]->barrier()}) each.wait();
+  EXPECT_EQ(data, std::vector<Numbers>(2, {2}));
+}
+
+TEST_F(NamedGroups, OnlyOneRanksChainMayHaveAStepInAnotherGroup) {
+  Group leaders(jobs[0].endpoints[0], {.members = {jobs[0].members[0]}, .name = "leaders"});
+  const auto sum_on = [&](int rank) {
+    return [&, rank] { group(rank).all_reduce(bytes(data[rank]), DataType::int32); };
+  };
+  group(0).barrier().on_done({leaders, group(0)}, [&] { leaders.barrier().on_done({group(0)}, sum_on(0)); });
+  group(1).barrier().on_done(sum_on(1));
+  meet();
+  EXPECT_EQ(data, std::vector<Numbers>(2, {2}));
+}
+
+/// A step of a random program, which is the same on both ranks.
+struct ProgramStep {
+  enum class Kind : uint8_t { sum, receive, refused_sum };
+
+  Kind kind = Kind::sum;
+  int number = 0;  // It is the term of a sum, and the tag of a message.
+  int group = 0;
+  bool is_from_another_thread = false;
+  std::array<bool, 2> has_callback{};  // By rank. One that only one rank has does nothing.
+  std::vector<int> named;
+  std::vector<ProgramStep> body;
+};
+
+class RandomProgram {
+ public:
+  RandomProgram(unsigned seed, std::array<LocalJob, 2>& jobs) : chance_(seed), jobs_(jobs), steps_(draw({0, 1}, 0)) {
+    for (const int rank : {0, 1}) {
+      for (int number = 0; number < std::ssize(expected_); ++number) sums_[rank].push_back(1 << (number % 24));
+      for (size_t number = 0; number < 2 * expected_.size(); ++number)
+        delays_[rank].emplace_back(below(3) * below(300));
+    }
+  }
+
+  void check() {
+    {
+      std::vector<std::jthread> threads;
+      for (const int rank : {0, 1}) {
+        std::ranges::shuffle(messages_, chance_);
+        threads.emplace_back([this, rank, messages = messages_] {
+          for (const auto& [index, tag] : messages) {
+            std::this_thread::sleep_for(delays_[rank][expected_.size() + tag]);
+            jobs_[index].groups[rank]->send({}, 1 - rank, tag);
+          }
+        });
+        threads.emplace_back([this, rank] { run(steps_, rank); });
+      }
+    }
+    for (LocalJob& job : jobs_) job.run([](Group& each, int) { return each.barrier(); });
+    while (const int left = callbacks_left_) callbacks_left_.wait(left);
+    for (const Numbers& sums : sums_) EXPECT_EQ(sums, expected_);
+  }
+
+ private:
+  int below(int limit) { return static_cast<int>(chance_() % limit); }
+
+  std::vector<ProgramStep> draw(const std::vector<int>& held, int depth) {
+    using enum ProgramStep::Kind;
+    std::vector<ProgramStep> steps(depth == 0 ? 2 + below(4) : below(4 - depth));
+    for (ProgramStep& step : steps) {
+      step.number = static_cast<int>(expected_.size());
+      step.group = below(2);
+      step.kind = below(3) == 0 ? receive : std::ranges::count(held, step.group) > 0 ? sum : refused_sum;
+      expected_.push_back((step.kind == sum ? 2 : 1) << (step.number % 24));
+      if (step.kind == receive) messages_.emplace_back(step.group, step.number);
+      if (step.kind == refused_sum) continue;
+      step.is_from_another_thread = depth == 0 && below(3) == 0;
+      step.has_callback = {step.kind == receive || below(4) > 0, step.kind == receive || below(4) > 0};
+      callbacks_left_ += static_cast<int>(std::ranges::count(step.has_callback, true));
+      std::ranges::copy_if(held, std::back_inserter(step.named), [this](int) { return below(4) > 0; });
+      if (step.has_callback[0] && step.has_callback[1]) step.body = draw(step.named, depth + 1);
+    }
+    return steps;
+  }
+
+  void run(const std::vector<ProgramStep>& steps, int rank) {
+    for (const ProgramStep& step : steps)
+      std::async(step.is_from_another_thread ? std::launch::async : std::launch::deferred, [&] {
+        run(step, rank);
+      }).get();
+  }
+
+  void run(const ProgramStep& step, int rank) {
+    Group& group = *jobs_[step.group].groups[rank];
+    const auto sum = [&] {
+      return group.all_reduce(std::as_writable_bytes(std::span(&sums_[rank][step.number], 1)), DataType::int32);
+    };
+    if (step.kind == ProgramStep::Kind::refused_sum) {
+      EXPECT_THAT(sum, is_refused());
+      return;
+    }
+    const Operation operation = step.kind == ProgramStep::Kind::sum ? sum() : group.receive({}, 1 - rank, step.number);
+    std::this_thread::sleep_for(delays_[rank][step.number]);
+    if (!step.has_callback[rank]) return;
+    GroupList named;
+    for (const int index : step.named) named.emplace_back(*jobs_[index].groups[rank]);
+    operation.on_done(named, [this, &step, rank] {
+      run(step.body, rank);
+      --callbacks_left_;
+      callbacks_left_.notify_all();
+    });
+  }
+
+  static inline std::atomic<int> callbacks_left_ = 0;  // It outlives the last of them.
+  std::mt19937 chance_;
+  std::array<LocalJob, 2>& jobs_;
+  Numbers expected_;
+  std::vector<std::pair<int, int>> messages_;  // Their groups and tags.
+  const std::vector<ProgramStep> steps_;
+  std::array<Numbers, 2> sums_;
+  std::array<std::vector<std::chrono::microseconds>, 2> delays_;
+};
+
+TEST_F(NamedGroups, RandomProgramsGetRightSums) {
+  const unsigned first = std::random_device()();
+  for (unsigned seed = first; seed != first + 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomProgram(seed, jobs).check();
+  }
+}
+
+}  // namespace
+}  // namespace taketurns
