@@ -76,7 +76,8 @@ constexpr Rate operator/(Bytes size, Duration time) {
   return Rate::bytes_per_second(static_cast<double>(size.count()) / to_seconds(time));
 }
 
-/// These read "200ms", "1.5GB" and "200Gbit", in any letter case, and throw Error(invalid_argument) with the cause.
+/// These read "200ms", "1.5GB" and "200Gbit", and throw Error(invalid_argument) with the cause. A rate may also be
+/// "200Gbps", "200 Gb/s" or "25GB/s". Case matters only where it tells bits from bytes, so "12Gb" is no size.
 Duration parse_duration(std::string_view text);
 Bytes parse_bytes(std::string_view text);
 Rate parse_rate(std::string_view text);
