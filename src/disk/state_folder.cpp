@@ -77,7 +77,10 @@ void StateFolder::lock() {
 void StateFolder::take_lock(const Descriptor& target, const std::string& file) {
   // A process that was killed a moment ago holds the lock until the kernel has taken it down.
   for (int tries_left = 50; flock(target.get(), LOCK_EX | LOCK_NB) != 0; --tries_left) {
-    require(errno == EWOULDBLOCK, "lock", file);
+    if (const int number = errno; number != EWOULDBLOCK) {
+      throw errno_error(fmt::format("cannot lock {}, which needs a file system with flock()", (path_ / file).string()),
+                        ErrorCode::storage, number);
+    }
     if (tries_left == 0) {
       throw Error(ErrorCode::storage,
                   fmt::format("the state folder {} is in use by another process or endpoint", path_.string()));

@@ -11,6 +11,7 @@
 
 #include "crypto/system_crypto.h"
 #include "transfer/disk_watchdog.h"
+#include "transfer/optional_calls.h"
 
 namespace taketurns::transfer {
 namespace {
@@ -22,6 +23,11 @@ void wait_for_next_tick() {
   timespec tick{};
   ::clock_getres(CLOCK_REALTIME_COARSE, &tick);
   std::this_thread::sleep_for(2 * since_epoch(tick));
+}
+
+void start_write_back(int descriptor, const FileRange& range, unsigned flags) {
+  if (::sync_file_range(descriptor, range.offset, range.size, flags) != 0)
+    note_if_unavailable("sync_file_range", "each sync takes longer");
 }
 
 }  // namespace
@@ -56,7 +62,7 @@ File File::open_to_read(const std::filesystem::path& path) {
   File file(path, O_RDONLY);
   file.revalidate();
   file.stamp();
-  ::posix_fadvise(file.descriptor_.get(), 0, 0, POSIX_FADV_SEQUENTIAL);
+  file.advise({}, POSIX_FADV_SEQUENTIAL);
   return file;
 }
 
@@ -64,8 +70,9 @@ File File::open_to_write(const std::filesystem::path& path, mode_t mode) {
   File file(path, O_RDWR | O_CREAT, mode);
   file.stamp();
   const DiskCall call("lock and sync", path.native());
-  if (::flock(file.descriptor_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-    throw Error(ErrorCode::storage, fmt::format("another process is writing {}", file.name_));
+  if (::flock(file.descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno == EWOULDBLOCK) throw Error(ErrorCode::storage, fmt::format("another process is writing {}", file.name_));
+    note_if_unavailable("flock", "another writer of the output is noticed only by its changes");
   }
   if (::fsync(file.descriptor_.get()) != 0) file.fail("sync");
   const Descriptor folder(::open(std::filesystem::canonical(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
@@ -89,13 +96,17 @@ struct stat File::status() const {
   return status;
 }
 
-// Old sandboxes refuse this call with EPERM.
 void File::revalidate() const {
   const DiskCall call("examine", name_);
   struct statx status {};
   if (::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) != 0 &&
-      errno != EPERM)
+      !note_if_unavailable("statx", "a write from another host of a network file system may go unnoticed"))
     fail("examine");
+}
+
+void File::advise(const FileRange& range, int advice) const {
+  errno = ::posix_fadvise(descriptor_.get(), range.offset, range.size, advice);
+  note_if_unavailable("posix_fadvise", "reading and resuming take longer");
 }
 
 File::Stamp File::stamp() const {
@@ -150,7 +161,7 @@ void File::write_back() const {
   const uint64_t size = stamp().size;
   for (uint64_t offset = 0; offset < size; offset += kStep) {
     const DiskCall call("sync", name_);
-    ::sync_file_range(own.get(), offset, kStep, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+    start_write_back(own.get(), {offset, kStep}, SYNC_FILE_RANGE_WRITE_AND_WAIT);
   }
   const DiskCall call("sync", name_);
   ::fdatasync(own.get());  // Only this call passes through an overlay file system.
@@ -182,7 +193,7 @@ void File::read_past_cache(const FileRange& range, const std::function<void(Byte
     // Some file systems refuse direct reads, and others serve them from the cache.
     const DiskCall call("examine", name_);
     ::fcntl(own.descriptor(), F_SETFL, O_DIRECT);
-    ::posix_fadvise(own.descriptor(), range.offset, range.size, POSIX_FADV_DONTNEED);
+    own.advise(range, POSIX_FADV_DONTNEED);
   }
   struct alignas(kAlignment) Buffer {
     std::byte bytes[kStep];
@@ -218,7 +229,7 @@ void File::write(uint64_t offset, ByteSpan bytes) {
     if (count < 0) fail("write");
     done += count;
   }
-  ::sync_file_range(descriptor_.get(), offset, bytes.size(), SYNC_FILE_RANGE_WRITE);
+  start_write_back(descriptor_.get(), {offset, bytes.size()}, SYNC_FILE_RANGE_WRITE);
 }
 
 void File::rewrite(uint64_t offset, ByteSpan bytes) {

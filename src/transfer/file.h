@@ -56,6 +56,8 @@ class File {
   Stamp stamp() const;
   /// Makes a network file system ask its server for the size and the times, which show a writer on another host.
   void revalidate() const;
+  /// As posix_fadvise(). An empty range stands for the whole file.
+  void advise(const FileRange& range, int advice) const;
   uint64_t inode() const { return status().st_ino; }
   /// False once it was removed, or another file took its place.
   bool is_still_at_its_path() const;

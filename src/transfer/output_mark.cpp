@@ -5,6 +5,7 @@
 
 #include "transfer/disk_watchdog.h"
 #include "transfer/name.h"
+#include "transfer/optional_calls.h"
 
 namespace taketurns::transfer {
 namespace {
@@ -34,7 +35,10 @@ uint64_t OutputMark::renew() {
   remove();
   const uint64_t token = random_id();
   const DiskCall call("mark", file_.name());
-  if (::fsetxattr(file_.descriptor(), kAttribute, &token, sizeof token, 0) != 0) return 0;
+  if (::fsetxattr(file_.descriptor(), kAttribute, &token, sizeof token, 0) != 0) {
+    note_if_unavailable("fsetxattr", "after a power cut you may be asked to shorten the output");
+    return 0;
+  }
   sync();
   return token_ = token;
 }

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "transfer/disk_watchdog.h"
+#include "transfer/optional_calls.h"
 #include "transfer/pieces.h"
 
 namespace taketurns::transfer {
@@ -31,18 +32,18 @@ std::vector<FileRange> pinned_ranges(const File& file, const FileRange& range) {
   if (range.size == 0 || !cache_can_hide_the_disk(file.reopened())) return {};
   {
     const DiskCall call("examine", file.name());
-    ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+    file.advise({}, POSIX_FADV_DONTNEED);
   }
   std::vector<FileRange> pinned;
   for (uint64_t offset = range.offset - range.offset % ::getpagesize(); offset < range.end(); offset += kPieceSize) {
     const DiskCall call("examine", file.name());
     const size_t length = std::min<uint64_t>(kPieceSize, range.end() - offset);
+    std::vector<unsigned char> pages(length / ::getpagesize() + 1);
     void* const mapping = ::mmap(nullptr, length, PROT_READ, MAP_PRIVATE, file.descriptor(), offset);
     if (mapping == MAP_FAILED && errno == ENODEV) break;  // Its file system has no pages to map.
-    if (mapping == MAP_FAILED) throw errno_error("cannot examine " + file.name(), ErrorCode::storage);
-    std::vector<unsigned char> pages(length / ::getpagesize() + 1);
-    const bool is_known = ::mincore(mapping, length, pages.data()) == 0;
-    ::munmap(mapping, length);
+    const bool is_known = mapping != MAP_FAILED && ::mincore(mapping, length, pages.data()) == 0;
+    if (!is_known) note_if_unavailable(mapping == MAP_FAILED ? "mmap" : "mincore", "resuming writes the output again");
+    if (mapping != MAP_FAILED) ::munmap(mapping, length);
     if (!is_known || std::ranges::any_of(pages, [](unsigned char page) { return (page & 1) != 0; })) {
       pinned.push_back({offset, length});
     }

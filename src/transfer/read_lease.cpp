@@ -11,16 +11,20 @@
 #include <csignal>
 
 #include "transfer/disk_watchdog.h"
+#include "transfer/optional_calls.h"
 
 namespace taketurns::transfer {
 namespace {
 
 bool is_in_memory(uint32_t type) { return type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC; }
 
-/// An overlay hides the type of the file system below it, but passes this question on.
-bool has_extents_on_a_disk(int descriptor) {
+constexpr std::string_view kUnseenWrite = "a write through a mapping of a source in memory may go unnoticed";
+
+/// An overlay hides the type of the file system below it, but passes this question on. EOPNOTSUPP is its answer.
+bool may_lack_a_disk(int descriptor) {
   fiemap question{.fm_length = 1};
-  return ::ioctl(descriptor, FS_IOC_FIEMAP, &question) == 0;
+  if (::ioctl(descriptor, FS_IOC_FIEMAP, &question) == 0) return false;
+  return errno == EOPNOTSUPP || !note_if_unavailable("FS_IOC_FIEMAP", kUnseenWrite);
 }
 
 bool is_sealed(int descriptor) {
@@ -39,18 +43,19 @@ ReadLease::ReadLease(const File& file) : descriptor_(file.descriptor()) {
   const DiskCall call("examine", file.name());
   struct statfs system {};
   struct stat status {};
-  if (::fstatfs(descriptor_, &system) != 0 || ::fstat(descriptor_, &status) != 0) {
+  if ((::fstatfs(descriptor_, &system) != 0 && !note_if_unavailable("fstatfs", kUnseenWrite)) ||
+      ::fstat(descriptor_, &status) != 0) {
     throw errno_error("cannot examine " + file.name(), ErrorCode::storage);
   }
   // On an overlay and on a memfd, the kernel grants a lease although a writable mapping exists.
-  if (system.f_type == OVERLAYFS_SUPER_MAGIC && !has_extents_on_a_disk(descriptor_)) {
+  if (system.f_type == OVERLAYFS_SUPER_MAGIC && may_lack_a_disk(descriptor_)) {
     throw refusal("it is on an overlay that may be in memory");
   }
   if (!is_in_memory(system.f_type) || is_sealed(descriptor_)) return;
   if (status.st_nlink == 0) throw refusal("it is in memory, has no name and is not sealed");
 
-  ::fcntl(descriptor_, F_SETSIG, SIGURG);  // The default, SIGIO, would end the process when a writer comes.
-  if (::fcntl(descriptor_, F_SETLEASE, F_RDLCK) != 0) {
+  // The default signal, SIGIO, would end the process when a writer comes.
+  if (::fcntl(descriptor_, F_SETSIG, SIGURG) != 0 || ::fcntl(descriptor_, F_SETLEASE, F_RDLCK) != 0) {
     if (errno == EAGAIN) throw refusal("it is in memory, and a program has yet to close or unmap it for writing");
     if (errno == EACCES) throw refusal("it is in memory, and only its owner can keep writers out");
     throw refusal("it is in memory, on a file system that grants no read lease");

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/despite_exceptions.h"
 #include "transfer/name.h"
+#include "transfer/optional_calls.h"
 
 namespace taketurns::transfer {
 namespace {
@@ -185,6 +187,7 @@ void TransferEnd::abort(const Error& error) {
 
 void TransferEnd::tick(const DiskWatchdog& watchdog) {
   owner_.stream().report_disk_wait(watchdog.longest_wait());
+  std::ranges::for_each(take_warnings_about_calls(), options_.on_warning);
   look_for_peer();
   const Duration interval = other_ ? kIntroductionInterval : DiskWatchdog::kInterval;
   transport().call_at(transport().now() + interval, [&] { tick(watchdog); });
@@ -193,6 +196,7 @@ void TransferEnd::tick(const DiskWatchdog& watchdog) {
 TransferEnd::Outcome TransferEnd::run(const DiskWatchdog& watchdog) {
   tick(watchdog);
   loop_.run();
+  std::ranges::for_each(take_warnings_about_calls(), options_.on_warning);
   if (error_ && error_->code() == ErrorCode::fenced && owner_.stream().peer_details().may_have_no_successor) {
     options_.on_warning("this end was paused while its peer was away, so it checks its file again and resumes");
     return Outcome::reopen;
