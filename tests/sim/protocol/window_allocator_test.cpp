@@ -21,8 +21,12 @@ class WindowAllocatorTest : public testing::Test, private Network {
         given_at_.push_back(clock_.now());
       });
   }
-  void hear_all(Duration in_socket) {
-    for (auto& share : shares_) share->on_batch(clock_.now() - in_socket);
+  static void hear(WindowAllocator::Share& share, Time arrived, Bytes size = Bytes(64'000)) {
+    share.on_packet(size);
+    share.on_batch(arrived);
+  }
+  void hear_all(Duration in_socket, Bytes size = Bytes(64'000)) {
+    for (auto& share : shares_) hear(*share, clock_.now() - in_socket, size);
   }
   void pass(Duration time) {
     for (const Time end = clock_.now() + time; clock_.now() < end; clock_.run_due())
@@ -71,9 +75,32 @@ TEST_F(WindowAllocatorTest, AnIncastThatKeepsItBusyWithSmallBatchesTakesGrants) 
   EXPECT_GT(waiting(), 900);
 }
 
+TEST_F(WindowAllocatorTest, ShortMessagesFromEveryRankTakeNothingFromASender) {
+  open(50);
+  for (const Bytes message : {Bytes(60), Bytes(2000)}) {
+    hear_all(5ms, message);
+    hear(*shares_[0], clock_.now() - 5ms);
+    EXPECT_EQ(shares_[0]->window(), kCapacity);
+    EXPECT_EQ(shares_[1]->window(), Bytes(80'000));
+    EXPECT_EQ(waiting(), 0);
+  }
+}
+
+TEST_F(WindowAllocatorTest, ShortMessagesCountOnceTheyAddUpWithinAPeriod) {
+  open(50);
+  for (int period = 0; period < 20; ++period) {
+    pass(20ms);
+    hear_all({}, Bytes(500));
+  }
+  hear(*shares_[0], clock_.now());
+  EXPECT_EQ(shares_[0]->window(), kCapacity);
+  for (int message = 0; message < 20; ++message) hear(*shares_[1], clock_.now(), Bytes(500));
+  EXPECT_LE(shares_[0]->window(), kCapacity * 0.5);
+}
+
 TEST_F(WindowAllocatorTest, TheIdleCanAllBeginTogether) {
   open(100);
-  shares_[0]->on_batch(clock_.now());
+  hear(*shares_[0], clock_.now());
   EXPECT_EQ(shares_[0]->window(), kCapacity);
   EXPECT_EQ(shares_[1]->window(), Bytes(40'000));
 }
@@ -87,7 +114,7 @@ TEST_F(WindowAllocatorTest, AnIncastThatItCannotKeepUpWithTakesLargeGrantsThatFi
     clock_.advance(clock_.now() + 200us);
     auto& share = shares_[grants_[next]];
     ++served[grants_[next]];
-    share->on_batch(given_at_[next]);
+    hear(*share, given_at_[next]);
     EXPECT_EQ(share->window(), Bytes());
     const Bytes grant = shares_[grants_.back()]->window();
     EXPECT_GE(grant, Bytes(200'000));
@@ -102,9 +129,9 @@ TEST_F(WindowAllocatorTest, AGrantThatHasExpiredMakesNoRoomWhenItIsUsed) {
   hear_all(5ms);
   pass(1ms);
   const size_t given = grants_.size();
-  shares_[grants_[0]]->on_batch(clock_.now());
+  hear(*shares_[grants_[0]], clock_.now());
   EXPECT_EQ(grants_.size(), given);
-  shares_[grants_.back()]->on_batch(clock_.now());
+  hear(*shares_[grants_.back()], clock_.now());
   EXPECT_EQ(grants_.size(), given + 1);
 }
 
@@ -130,7 +157,7 @@ TEST_F(WindowAllocatorTest, SpareGrantsAreSoonGoneOnceItFallsBehind) {
   // A sender that is still queued keeps it behind, and frees no grant.
   const size_t given = grants_.size();
   for (int step = 0; step < 25; ++step) {
-    shares_.back()->on_batch(clock_.now() - 1ms);
+    hear(*shares_.back(), clock_.now() - 1ms);
     pass(100us);
   }
   EXPECT_EQ(grants_.size(), given);
