@@ -1,4 +1,4 @@
-"""Runs a function of a test file as the ranks of a job, each in a fresh process."""
+"""Runs a function of a test file as the ranks of a job, each in a process of its own."""
 
 import os
 import socket
@@ -9,6 +9,7 @@ import time
 from datetime import timedelta
 from pathlib import Path
 
+import forking
 import torch.distributed as dist
 
 PATIENCE = 300
@@ -34,9 +35,19 @@ def environment(**more):
     return {**os.environ, "PYTHONPATH": str(Path(__file__).parent), "OMP_NUM_THREADS": "1", **more}
 
 
+_USUAL = forking.read_early(environment())
+
+
 def command(function, *arguments):
     module = function.__module__
     return [sys.executable, "-B", "-c", f"import {module}; {module}.{function.__name__}(*{arguments!r})"]
+
+
+def _start(launcher, command, variables, log):
+    if not launcher and forking.read_early(variables) == _USUAL:
+        return forking.Forked(command[-1], variables, log)
+    with log.open("w") as output:
+        return subprocess.Popen([*launcher, *command], env=variables, stdout=output, stderr=subprocess.STDOUT)
 
 
 def run(function, size, *arguments, ends_badly=(), launcher=lambda rank: [], **variables):
@@ -48,15 +59,8 @@ def run(function, size, *arguments, ends_badly=(), launcher=lambda rank: [], **v
         try:
             for rank, log in enumerate(logs):
                 job = {"RANK": str(rank), "WORLD_SIZE": str(size), "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port}
-                with log.open("w") as output:
-                    processes.append(
-                        subprocess.Popen(
-                            [*launcher(rank), *command(function, *arguments)],
-                            env=environment(**(job | variables)),
-                            stdout=output,
-                            stderr=subprocess.STDOUT,
-                        )
-                    )
+                start = launcher(rank), command(function, *arguments), environment(**(job | variables))
+                processes.append(_start(*start, log))
             codes = [process.wait(PATIENCE) for rank, process in enumerate(processes) if rank not in ends_badly]
         finally:
             for process in processes:
