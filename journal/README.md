@@ -110,6 +110,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [polling-through-a-call](polling-through-a-call.md) | Poll for as long as a small call's messages keep coming. | Stands |
 | [deaths-that-cannot-show-sooner](deaths-that-cannot-show-sooner.md) | Wait for the limit wherever a healthy job would look the same as a death. | Stands |
 | [signed-connections](signed-connections.md) | Let only a signed TCP close free a vote. | Stands |
+| [places-for-callbacks](places-for-callbacks.md) | Let a C++ callback start collectives only in the groups that it names, and give C++ only futures that are done. | Stands |
 
 ## Interfaces
 

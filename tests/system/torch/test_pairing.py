@@ -208,60 +208,103 @@ def test_one_ranks_earlier_callback_does_not_count_in_a_subgroup():
     ranks.run(log_through_the_same_helper, 2)
 
 
-def attach_as_cpp_does(future, callback):
-    """The backend sees no more of this than of Future::addCallback()."""
-    from taketurns_torch.callbacks import _add_done_callback
-
-    _add_done_callback(future, callback)
+def as_cpp_does(method, *arguments):
+    """The backend sees no more of this than of a call from C++."""
+    return method.__wrapped__(*arguments)
 
 
-def race_with_an_unseen_callback(order_by_rank):
-    rank, tensors, works = start(), {"callback": torch.ones(1), "plain": torch.tensor([100.0])}, {}
-    has_begun = {name: threading.Event() for name in tensors}
-    first = order_by_rank[rank]
+def branch_in_cpp(late_rank):
+    """Callbacks in two groups hang on a random tree of futures, among plain calls. One rank comes late to each tree."""
+    rank, groups, chance = start(), [None, dist.new_group()], random.Random(0)
+    for step in range(10):
+        if rank == late_rank:
+            hear(step)
+        work, calls = dist.all_reduce(torch.ones(1), async_op=True), []
+        work.wait() if rank == late_rank else tell(step)
+        futures = [as_cpp_does(dist.Work.get_future, work)]
+        for value in range(12):
 
-    def add(name):
-        if name != first and first != "at once":
-            has_begun[first].wait()
-        works[name] = dist.all_reduce(tensors[name], async_op=True)
-        has_begun[name].set()
+            def add(_=None, value=value, group=chance.choice(groups), calls=calls):  # noqa: B008
+                calls.append((value, summed(value, group)))
 
-    message = dist.irecv(torch.ones(1), 1 - rank)
-    if first != "at once":
-        attach_as_cpp_does(message.get_future(), lambda _: add("callback"))
-    tell(rank)
-    hear(1 - rank)
-    dist.send(torch.ones(1), 1 - rank)
-    if first == "at once":
-        message.wait()
-        attach_as_cpp_does(message.get_future(), lambda _: add("callback"))
-    add("plain")
-    has_begun["callback"].wait()
-    if order_by_rank.count("plain") != 1:
-        assert all(work.wait() for work in works.values()) and list(tensors.values()) == [2, 200]
-        return
-    with pytest.raises(RuntimeError, match="the ranks differ"):
-        list(works.values())[1].wait()
+            if chance.random() < 0.3:
+                add()
+            else:
+                futures.append(as_cpp_does(torch._C.Future.then, chance.choice(futures), add))
+        torch.futures.wait_all(futures)
+        assert sorted((value, total.wait()[0].item()) for value, total in calls) == [(n, 2 * n) for n in range(12)]
 
 
-@pytest.mark.parametrize(
-    "orders", [("callback", "plain"), ("at once", "plain"), ("at once", "callback"), ("plain", "plain")], ids=str
-)
-def test_ranks_fail_if_a_callback_from_cpp_came_in_different_orders(orders):
-    ranks.run(race_with_an_unseen_callback, 2, orders)
-
-
-@pytest.mark.xfail(strict=True, reason="a known issue")
-def test_the_first_of_two_calls_that_a_callback_from_cpp_has_swapped_fails():
-    ranks.run(swap_the_first_call, 2)
+@pytest.mark.parametrize("late_rank", [0, 1])
+def test_callbacks_from_cpp_are_paired_in_the_programs_order(late_rank):
+    ranks.run(branch_in_cpp, 2, late_rank)
 
 
 def swap_the_first_call():
-    """Rank 0's callback runs at once. Rank 1's is still to come when it makes its plain call."""
-    rank, total = start(), torch.tensor([100.0])
+    """Rank 0's callback runs at once. Rank 1 attaches its own before the sum can have ended, and calls on."""
+    rank, totals = start(), [torch.ones(1), torch.tensor([100.0])]
     if rank == 0:
-        (future := torch.futures.Future()).set_result(None)
-        attach_as_cpp_does(future, lambda _: dist.all_reduce(torch.ones(1)))
+        hear("begun")
+    work = dist.all_reduce(torch.ones(1), async_op=True)
+    tell("begun") if rank == 1 else work.wait()
+    as_cpp_does(torch._C.Future.then, as_cpp_does(dist.Work.get_future, work), lambda _: dist.all_reduce(totals[0]))
+    dist.all_reduce(totals[1])
+    assert totals == [2, 200]
+
+
+def test_a_callback_from_cpp_does_not_swap_with_the_next_call():
+    ranks.run(swap_the_first_call, 2)
+
+
+def ask_for_a_messages_future():
+    rank = start()
+    work = (dist.irecv if rank else dist.isend)(torch.ones(1), 1 - rank)
+    with pytest.raises(RuntimeError, match="no future in C"):
+        as_cpp_does(dist.Work.get_future, work)
+    work.wait()
+
+
+def test_a_message_has_no_future_in_cpp():
+    ranks.run(ask_for_a_messages_future, 2)
+
+
+def attach_in_cpp_to_pythons_future():
+    """It runs at once on rank 0, and later on rank 1."""
+    rank, total, group = start(), torch.ones(1), dist.new_group()
+    dist.barrier(group)
+    if rank == 0:
+        hear("attached")
+        (message := dist.isend(torch.ones(1), 1)).wait()
     else:
-        with pytest.raises(RuntimeError, match="the ranks differ"):
-            dist.all_reduce(total)
+        message = dist.irecv(torch.ones(1), 0)
+    derived = as_cpp_does(torch._C.Future.then, message.get_future(), lambda _: dist.all_reduce(total, group=group))
+    tell("attached")
+    for call in (derived.wait, lambda: dist.all_reduce(total, group=group)):
+        with pytest.raises(RuntimeError, match="attach it in Python"):
+            call()
+    assert total == 1
+
+
+def test_a_collective_fails_on_every_rank_if_cpp_has_attached_it_to_a_pending_future():
+    ranks.run(attach_in_cpp_to_pythons_future, 2)
+
+
+def overlap_buckets(builtin_hook):
+    """Rank 1 begins only once rank 0's backward pass has gone on behind its first bucket's call."""
+    rank, layers = start(), torch.nn.Sequential(*(torch.nn.Linear(600, 600) for _ in range(4)))
+    model = torch.nn.parallel.DistributedDataParallel(layers, bucket_cap_mb=1)
+    if builtin_hook:
+        model._register_builtin_comm_hook(getattr(dist.BuiltinCommHookType, builtin_hook))
+    for _ in range(2):  # DDP settles its buckets.
+        model(torch.ones(600)).sum().backward()
+    loss = model(torch.ones(600)).sum()
+    if rank == 0:
+        layers[0].weight.register_hook(lambda _: tell("passed"))
+    else:
+        hear("passed")
+    loss.backward()
+
+
+@pytest.mark.parametrize("builtin_hook", [None, "FP16_COMPRESS"])
+def test_ddps_own_cpp_waits_for_no_future(builtin_hook):
+    ranks.run(overlap_buckets, 2, builtin_hook)

@@ -98,8 +98,7 @@ class Backend final : public c10d::Backend {
   /// Waits until this thread may start a collective, and for the earlier ones on these buffers that the group cannot
   /// order before it.
   void await_prerequisites(const Buffers& buffers);
-  /// Call it while no other call of the group can start.
-  std::string label_next_collective();
+  void refuse_unseen_callback();
   void add_to_open_batch(const c10::intrusive_ptr<Work>& work);
 
   /// It shares this group's endpoint and addresses, so it needs no store. Returns once all its ranks have joined.
@@ -114,7 +113,6 @@ class Backend final : public c10d::Backend {
   Configurations configurations_;
   c10::intrusive_ptr<Options> options_;
   std::atomic<uint64_t> collectives_ = 0;
-  std::array<uint64_t, 64> recent_stamps_{};  // Those of the last collectives; see Callback::stamp_now().
   std::mutex batches_mutex_;
   std::map<std::thread::id, std::vector<Batch::Works>> open_batches_;  // The innermost is last.
   std::mutex splits_mutex_;

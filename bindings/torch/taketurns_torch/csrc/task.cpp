@@ -110,7 +110,6 @@ c10::intrusive_ptr<c10::ivalue::Future> Task::future() {
   std::unique_lock lock(mutex_);
   if (future_) return future_;
   future_ = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors());
-  future_stamp_ = stamp_of_running_callbacks().value_or(Callback::stamp_now());
   if (is_finished_) {  // It has no callbacks yet.
     failure_ ? future_->setError(failure_) : future_->markCompleted(c10::IValue(buffers_.results()));
     return future_;
@@ -121,9 +120,7 @@ c10::intrusive_ptr<c10::ivalue::Future> Task::future() {
   return future_;
 }
 
-std::optional<uint64_t> Task::stamp_of_running_callbacks() {
-  return completing != nullptr ? std::optional(completing->future_stamp_) : std::nullopt;
-}
+bool Task::is_running_callbacks() { return completing != nullptr; }
 
 bool Task::has_future() const {
   const std::lock_guard lock(mutex_);

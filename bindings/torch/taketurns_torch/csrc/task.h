@@ -71,8 +71,8 @@ class Task : public std::enable_shared_from_this<Task> {
   void keep_results_if_it_fails() { keeps_results_ = true; }
   /// Makes it stay alive, and finish, by itself.
   void release();
-  /// If this thread is completing a future, Callback::stamp_now() as of the first request for that.
-  static std::optional<uint64_t> stamp_of_running_callbacks();
+  /// Whether this thread is completing some task's future.
+  static bool is_running_callbacks();
   /// The Completer's queue for its future.
   const void* queue() const { return group_->queue_for(is_from_callback_ && is_collective()); }
 
@@ -116,7 +116,6 @@ class Task : public std::enable_shared_from_this<Task> {
   mutable std::weak_ptr<const Task> awaited_;  // One of its callbacks is waiting for that task's.
   std::vector<c10::Storage> replaced_data_;
   c10::intrusive_ptr<c10::ivalue::Future> future_;  // Null until somebody asks for it.
-  uint64_t future_stamp_ = 0;
   bool is_finished_ = false;
 };
 
