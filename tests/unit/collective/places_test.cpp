@@ -66,6 +66,18 @@ TEST_F(NamedGroups, ACollectivesCallbackHasNoPlaceInAnotherGroupAndANotification
   EXPECT_EQ(runs, 4);
 }
 
+// So it is with whatever else the callback thread runs, such as the log hook.
+TEST_F(NamedGroups, TheDestructorOfWhatACallbackOwnsHasNoPlace) {
+  const Operation barrier = group(0).barrier();
+  barrier.on_done([owned = std::shared_ptr<void>(nullptr, [this](void*) {
+                     EXPECT_THAT([this] { group(0).barrier(); }, is_refused());
+                     data[0][0] = 0;
+                   })] {});
+  group(1).barrier();
+  barrier.wait();
+  EXPECT_EQ(data[0][0], 0);
+}
+
 // Whether the inner one runs at once depends on the rank.
 TEST_F(NamedGroups, ACallbackLendsNoPlaceToOneThatRunsWithinIt) {
   after_a_message([&](const Operation& message, int rank) {
