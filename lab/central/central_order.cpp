@@ -113,7 +113,7 @@ class Scheduler {
   Record play() {
     const Duration length = step_length(scenario_);
     const Duration deadline = scenario_.duration + kGracePeriod;
-    for (Duration now{}; now < scenario_.duration || (now < deadline && !queue_.empty()); now += length) {
+    for (Duration now{}; now < scenario_.duration || (now < deadline && has_bursts()); now += length) {
       play({now, now + length});
     }
     Record record;
@@ -139,6 +139,34 @@ class Scheduler {
 
   void play(TimeStep step) {
     links_.set_time(step.from);
+    order_ == Order::none ? share_equally(step) : serve_in_order(step);
+  }
+
+  void share_equally(TimeStep step) {
+    active_.clear();
+    for (FluidJob& job : jobs_) {
+      job.begin(step);
+      for (Transfer& transfer : job.transfers()) transfer.rate = {};
+      add_active(job, step);
+    }
+    links_.free();
+    if (!active_.empty()) links_.share_fairly(active_);
+    for (FluidJob& job : jobs_) {
+      if (!job.transfers().empty()) job.end(step);
+    }
+  }
+
+  void add_active(FluidJob& job, TimeStep step) {
+    for (Transfer& transfer : job.transfers()) {
+      if (transfer.is_active(step)) active_.push_back(&transfer);
+    }
+  }
+
+  bool has_bursts() const {
+    return std::ranges::any_of(jobs_, [](const FluidJob& job) { return !job.transfers().empty(); });
+  }
+
+  void serve_in_order(TimeStep step) {
     for (FluidJob& job : jobs_) {
       if (job.begin(step)) replay_.add(job);
     }
@@ -155,9 +183,7 @@ class Scheduler {
     for (const auto& [priority, id] : queue_) links_.end_together(jobs_[id].transfers(), step);
     for (const auto& [priority, id] : queue_) {
       active_.clear();
-      for (Transfer& transfer : jobs_[id].transfers()) {
-        if (transfer.is_active(step)) active_.push_back(&transfer);
-      }
+      add_active(jobs_[id], step);
       links_.share_fairly(active_);
       jobs_[id].end(step);
     }
@@ -178,13 +204,14 @@ bool is_playable(const Scenario& scenario) { return scenario.duration / kMaxStep
 
 Record play(const Scenario& scenario, Order order) { return Scheduler(scenario, order).play(); }
 
+Reference figures_of(const Scenario& scenario, Order order) {
+  const Record record = play(scenario, order);
+  return {compute_whole_run(scenario, record), compute_steady_state(scenario, record)};
+}
+
 Reference best_order(const Scenario& scenario) {
-  const auto figures_of = [&](Order order) {
-    const Record record = play(scenario, order);
-    return Reference{compute_whole_run(scenario, record), compute_steady_state(scenario, record)};
-  };
-  const Reference plain = figures_of(Order::least_time_left);
-  const Reference by_period = figures_of(Order::least_time_left_by_period);
+  const Reference plain = figures_of(scenario, Order::least_time_left);
+  const Reference by_period = figures_of(scenario, Order::least_time_left_by_period);
   return by_period.whole_run.all.slowdown() < plain.whole_run.all.slowdown() ? by_period : plain;
 }
 

@@ -7,8 +7,9 @@ namespace taketurns::central {
 
 /// Which burst is served first.
 enum class Order : uint8_t {
-  least_time_left,           ///< The least solo time left, divided by its job's workers.
-  least_time_left_by_period  ///< The same, multiplied by the iteration's time alone.
+  least_time_left,            ///< The least solo time left, divided by its job's workers.
+  least_time_left_by_period,  ///< The same, multiplied by the iteration's time alone.
+  none                        ///< All flows get exact max-min fair shares, which is what `fair` and TCP aim at.
 };
 
 /// Plays the scenario with exact rates: links charge for headers, but have no delay or queue, and hosts are ideal.
@@ -21,6 +22,7 @@ struct Reference {
   std::optional<SteadyState> steady_state;
 };
 
+Reference figures_of(const Scenario& scenario, Order order);
 /// The figures of the order with the lower whole-run slowdown.
 Reference best_order(const Scenario& scenario);
 

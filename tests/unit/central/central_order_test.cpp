@@ -37,6 +37,17 @@ TEST(CentralOrder, TheShorterBurstGoesFirstAndTheLinkNeverIdles) {
   EXPECT_NEAR(seconds_of(record[0]), 5 * kMegabyte, 5e-4);
 }
 
+TEST(CentralOrder, WithoutAnOrderBurstsShareEquallyAndNeverPart) {
+  const Scenario scenario = two_switches("100ms", job("long", "90ms", "3MB") + job("short", "90ms", "2MB"));
+  const Record record = play(scenario, Order::none);
+  ASSERT_EQ(record.size(), 2U);
+  EXPECT_NEAR(seconds_of(record[1]), 4 * kMegabyte, 1e-4);
+  EXPECT_NEAR(seconds_of(record[0]), 5 * kMegabyte, 5e-4);
+  const Reference equal =
+      figures_of(two_switches("5s", job("one", "90ms", "1MB") + job("two", "90ms", "1MB")), Order::none);
+  EXPECT_NEAR(equal.whole_run.all.slowdown().value_or(0), (0.09 + 2 * kMegabyte) / 0.1, 0.005);
+}
+
 TEST(CentralOrder, ShortBurstsThatNeverPauseDoNotStarveALongOne) {
   const Scenario scenario = two_switches("3s", job("long", "50ms", "10MB") + job("restless", "0ms", "1MB"));
   for (const Order order : {Order::least_time_left, Order::least_time_left_by_period}) {
