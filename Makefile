@@ -16,9 +16,9 @@ NEXT_TORCH = 2.14
 TORCH_PYTHON ?= $(BUILD)/torch-$(NEWEST_TORCH)/bin/python
 
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
-CONFIGURE_TESTS = $(CONFIGURE) -DTAKETURNS_TESTS=ON -DTAKETURNS_PRECOMPILE=ON
-# LONG=1 adds the independent checks. BESIDE names other build folders, whose tests then share the schedule.
-CTEST = TORCH_PYTHON=$(abspath $(wildcard $(TORCH_PYTHON))) BESIDE='$(abspath $(BESIDE))' \
+CONFIGURE_TESTS = $(CONFIGURE) -DTAKETURNS_TESTS=ON
+# LONG=1 adds the independent checks and the steady reproducers.
+CTEST = TORCH_PYTHON=$(abspath $(wildcard $(TORCH_PYTHON))) \
   ctest --output-on-failure --no-tests=error --progress -j $(TEST_JOBS) $(CLOCK_$(CLOCK)) $(if $(LONG),-C long) \
   $(JUNIT_REPORT:%=--output-junit %)
 # JUNIT_REPORT is an absolute path.
@@ -84,6 +84,7 @@ test-torch-next: export TORCH_VERSION = $(NEXT_TORCH)
 test-torch-next: TORCH_TESTS = test_elastic.py
 test-torch-newest test-torch-oldest test-torch-next:
 	@tools/install-packages build test package
+	tests/system/torch/install
 	tests/system/torch/run $(PYTEST_REPORT) tests/system/torch/$(TORCH_TESTS)
 
 # Real processes under faults. Some of the checks need root or the PyTorch of test-torch-newest, and say so without it.
@@ -107,7 +108,7 @@ REPRODUCE = TAKETURNS=$(abspath $(BUILD)/taketurns) TORCH_PYTHON=$(abspath $(TOR
 
 installed-wheel:
 	@tools/install-packages package
-	tests/system/torch/run --version # This installs the wheel, and runs no test.
+	tests/system/torch/install
 
 # Every fault that was ever found, on real processes. REPRODUCERS holds arguments for the runner, such as --only=open.
 test-reproducers: everything installed-wheel $(foreach each,$(RELEASES),$(call program_of,$(each)))
@@ -115,11 +116,14 @@ test-reproducers: everything installed-wheel $(foreach each,$(RELEASES),$(call p
 	  OLD_TAKETURNS=$(call program_of,0.2) $(REPRODUCE) $(REPRODUCERS)
 
 test-steady-reproducers: everything installed-wheel
-	$(REPRODUCE) --only steady
+	$(CTEST) --test-dir $(BUILD) -C long -R '^reproducers[.]'
 
 lint:
 	@tools/install-packages build test lint
 	tools/lint --all
+
+print-%:
+	@echo $($*)
 
 clean:
 	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-packages $(RELEASES:%=$(BUILD)-%) build-ci

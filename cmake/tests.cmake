@@ -21,16 +21,6 @@ elseif(TAKETURNS_SANITIZE)
   set(test_prefix asan:)
 endif()
 
-if(TAKETURNS_PRECOMPILE)
-  set(headers algorithm atomic chrono condition_variable deque filesystem fstream future mutex optional random set span
-              thread unordered_map variant fmt/format.h gmock/gmock.h gtest/gtest.h)
-  list(TRANSFORM headers REPLACE ".+" "<\\0>")
-  file(CONFIGURE OUTPUT test_headers.cpp CONTENT "")
-  add_executable(test_headers EXCLUDE_FROM_ALL ${PROJECT_BINARY_DIR}/test_headers.cpp)
-  target_link_libraries(test_headers PRIVATE GTest::gmock_main fmt::fmt)
-  target_precompile_headers(test_headers PRIVATE ${headers})
-endif()
-
 # Sets `clock` to the label of this folder's tests called NAME.
 function(taketurns_clock name)
   if(name IN_LIST clockless_tests OR CMAKE_CURRENT_SOURCE_DIR MATCHES "/tests/sim/[^/]+$")
@@ -48,10 +38,9 @@ function(taketurns_test name)
   target_link_libraries(${name}_test PRIVATE GTest::gmock_main ${ARGN})
   target_compile_definitions(${name}_test PRIVATE TAKETURNS_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                                   TAKETURNS_PROGRAM="${PROJECT_BINARY_DIR}/taketurns")
-  if(TAKETURNS_PRECOMPILE)
-    target_precompile_headers(${name}_test REUSE_FROM test_headers)
-    # The header is used only with the definitions that it was compiled with.
-    target_compile_definitions(${name}_test PRIVATE $<TARGET_PROPERTY:fmt::fmt,INTERFACE_COMPILE_DEFINITIONS>)
+  if(NOT CMAKE_CURRENT_SOURCE_DIR MATCHES "/tests/sim/[^/]+$")
+    # Outside the searches, a test's own code takes far longer to optimize than to run.
+    target_compile_options(${name}_test PRIVATE -Og)
   endif()
   if(TAKETURNS_SANITIZE STREQUAL thread AND NOT name IN_LIST threaded_tests)
     return()

@@ -1,6 +1,6 @@
 """Times collectives on Taketurns and on Gloo by turns on this machine, and checks every answer.
 
-Run it with a Python that has PyTorch and the taketurns wheel, such as the one of tests/system/torch/run. Each round
+Run it with a Python that has PyTorch and the taketurns wheel, such as the one of tests/system/torch/install. Each round
 starts fresh processes for each backend. A cell gives the median round and, in brackets, the worst.
 """
 

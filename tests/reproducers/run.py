@@ -8,6 +8,7 @@ prints those outcomes in capitals.
 import argparse
 import os
 import queue
+import random
 import signal
 import subprocess
 import sys
@@ -109,6 +110,9 @@ def main():
     scripts = [one for one in scripts if options.only in {None, *marks[one]} and marks[one].isdisjoint(options.skip)]
 
     cores = sorted(os.sched_getaffinity(0))
+    if len(scripts) == 1:  # CTest starts many runners at once, which must not all take the first cores.
+        first = random.randrange(len(cores))
+        cores = cores[first:] + cores[:first]
     free_cores = queue.Queue()
     for first in range(0, max(1, len(cores) - options.cores + 1), options.cores):
         free_cores.put(",".join(map(str, cores[first : first + options.cores])))

@@ -4,10 +4,10 @@
 namespace taketurns::collective {
 namespace {
 
-constexpr Duration kSilence = 3s;
+constexpr Duration kDeliverySilence = 3s;
 
 struct JoinedJob : SimulatedJob {
-  explicit JoinedJob(int size) : SimulatedJob(size, 1, {.timeout = kTimeout, .silence = kSilence}) { pass(1s); }
+  explicit JoinedJob(int size) : SimulatedJob(size, 1, {.timeout = kTimeout, .silence = kDeliverySilence}) { pass(1s); }
 
   /// Only ranks 0 and 3 remain, which are no neighbours in a group of eight.
   void thin_out() {
@@ -31,7 +31,7 @@ TEST(Success, NeverComesBeforeTheLastRankHasTheData) {
         }
         job.pass(50ms);
         is_seen ? job.kill_visibly(last) : job.hosts[last].pause();
-        job.pass(is_seen ? Duration(1s) : kSilence + 1s);
+        job.pass(is_seen ? Duration(1s) : kDeliverySilence + 1s);
         job.expect_others_name(last, "at");
       }
     }
@@ -72,7 +72,7 @@ TEST(Success, OfABarrierNeedsNoRankThatHasPassedIt) {
     job.barrier();
     job.pass(100ms);
     job.is_cut = [](int, int) { return false; };
-    job.pass(exits ? kSilence : 1s);
+    job.pass(exits ? kDeliverySilence : 1s);
     for (int rank = 0; rank < job.size(); ++rank) EXPECT_TRUE(job.has_succeeded(rank)) << job.error_of(rank);
     if (exits) continue;
     job.all_reduce_except(-1, 10);
@@ -153,7 +153,7 @@ TEST(News, OfACutBetweenTwoRanksThatAreNoNeighboursNamesBoth) {
       if (round == 1) job.cut(0, 3);
       job.send_to(0, 3);
       job.receive_from(3, 0);
-      job.pass(round == 0 ? Duration(1s) : kSilence + 2s);
+      job.pass(round == 0 ? Duration(1s) : kDeliverySilence + 2s);
     }
     EXPECT_THAT(job.error_of(0), testing::AllOf(HasSubstr("rank 0"), HasSubstr("rank 3")));
     EXPECT_EQ(job.outcomes[0].error.value().code(), ErrorCode::peer_silent);
@@ -164,7 +164,7 @@ TEST(HealthyJobs, OutliveARankThatExitedWithoutAGoodbye) {
   JoinedJob job(3);
   job.kill_visibly(2);
   job.receive_from_anybody(0);
-  job.pass(2 * kSilence);
+  job.pass(2 * kDeliverySilence);
   job.send_to(1, 0);
   job.pass(1s);
   EXPECT_TRUE(job.has_succeeded(0) && job.has_succeeded(1));
@@ -174,7 +174,7 @@ TEST(HealthyJobs, WaitLongerThanTheSilenceForARankThatIsOnlyBusy) {
   JoinedJob job(8);
   for (int round = 0; round < 2; ++round) {
     job.all_reduce_except(3, 20'000'000 / 4);
-    job.pass(2 * kSilence);
+    job.pass(2 * kDeliverySilence);
     job.all_reduce(3, 20'000'000 / 4);
     job.pass(1s);
     job.expect_sums(20'000'000 / 4);
