@@ -40,7 +40,7 @@ function(taketurns_test name)
                                                   TAKETURNS_PROGRAM="${PROJECT_BINARY_DIR}/taketurns")
   if(NOT CMAKE_CURRENT_SOURCE_DIR MATCHES "/tests/sim/[^/]+$")
     # Outside the searches, a test's own code takes far longer to optimize than to run.
-    target_compile_options(${name}_test PRIVATE -Og)
+    target_compile_options(${name}_test PRIVATE -Og $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
   endif()
   if(TAKETURNS_SANITIZE STREQUAL thread AND NOT name IN_LIST threaded_tests)
     return()

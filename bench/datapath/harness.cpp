@@ -42,6 +42,7 @@ EndpointOptions endpoint_options(int mtu) {
 
 void run_pinned(const std::vector<Side::Job>& jobs, size_t first, size_t processors_each) {
   std::vector<std::future<void>> results;
+  results.reserve(jobs.size());
   for (size_t i = 0; i < jobs.size(); ++i) {
     results.push_back(std::async(std::launch::async, [&jobs, i, first, processors_each] {
       pin_to_allowed_processors(first + i * processors_each, processors_each);

@@ -150,6 +150,7 @@ double slowdown_of(const Job& job, std::span<const Burst> bursts) {
 std::optional<SteadyState> compute_steady_state(const Scenario& scenario, const Record& record) {
   SteadyState steady_state{.last_change = last_change(scenario)};
   std::vector<SteadyJob> jobs;
+  jobs.reserve(scenario.jobs.size());
   for (JobId id = 0; id < scenario.jobs.size(); ++id) jobs.push_back({id, &scenario.jobs[id]});
   for (const Burst& burst : record) {
     if (burst.ok && burst.compute_start >= steady_state.last_change) jobs[burst.job].bursts.push_back(burst);

@@ -249,6 +249,7 @@ class Launcher {
   /// What host.json holds while the run plays, and so what a lost host leaves.
   nlohmann::ordered_json identity() const {
     std::vector<std::pair<double, double>> lapses;
+    lapses.reserve(lapses_.size());
     for (const Lapse& lapse : lapses_) lapses.emplace_back(to_seconds(lapse.from), to_seconds(lapse.until));
     return {{"run", run_name()},
             {"index", options_.cluster.index},

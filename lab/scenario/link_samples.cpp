@@ -44,6 +44,7 @@ LinkSample LinkMeter::sample(Port& port, Time now, Duration time) {
 void write_link_samples(const std::filesystem::path& run_folder, const Scenario& scenario,
                         std::span<const LinkSample> samples) {
   std::vector<std::string> names;
+  names.reserve(scenario.links.size());
   for (LinkId link = 0; link < scenario.links.size(); ++link) names.push_back(csv_field(scenario.link_name(link)));
   std::string text = fmt::format("{}\n", kHeader);
   for (const LinkSample& sample : samples) {

@@ -29,6 +29,7 @@ std::vector<Step> read_steps(const Table& table, double scale) {
     table.get("burst").refuse(fmt::format("it needs as many values as compute, which has {}", computes.size()));
   }
   std::vector<Step> steps;
+  steps.reserve(computes.size());
   for (size_t index = 0; index < computes.size(); ++index) {
     steps.push_back({computes[index].time(), bursts[index].size(scale)});
   }

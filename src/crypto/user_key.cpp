@@ -124,7 +124,7 @@ std::set<Path> private_folders_in(const Path& parent) {
 /// Takes the first name that is free or this user's.
 std::optional<Path> make_private_folder_in(const Path& parent) {
   for (int attempt = 0;; ++attempt) {
-    const Path folder = parent / fmt::format("{}{}", private_prefix(), attempt);
+    Path folder = parent / fmt::format("{}{}", private_prefix(), attempt);
     const bool is_new = mkdir(folder.c_str(), S_IRWXU) == 0;
     const bool was_taken = !is_new && errno == EEXIST;
     struct stat status {};

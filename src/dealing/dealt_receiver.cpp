@@ -156,7 +156,7 @@ std::optional<Message> DealtReceiver::receive() {
   }
   if (!has_message()) return std::nullopt;
   std::deque<size_t>& arrived = uncommitted_[received_++ - committed_]->arrived;
-  const Message message{{buffers_.front().first(arrived.front())}, {*first_dealt_ + received_}};
+  Message message{{buffers_.front().first(arrived.front())}, {*first_dealt_ + received_}};
   arrived.pop_front();
   buffers_.pop_front();
   return message;

@@ -68,7 +68,9 @@ class DeliveryQueue {
 /// Returns a stand-in for `pointer`. When its last copy goes, `delivery` is handed to `hand_on`, which must not throw.
 template <typename Object, typename HandOn>
 std::shared_ptr<Object> stand_in(Object* pointer, std::shared_ptr<Delivery> delivery, HandOn hand_on) {
-  return {pointer, [delivery = std::move(delivery), hand_on](Object*) mutable { hand_on(std::move(delivery)); }};
+  return {pointer, [delivery = std::move(delivery), hand_on = std::move(hand_on)](Object*) mutable {
+            hand_on(std::move(delivery));
+          }};
 }
 
 }  // namespace taketurns

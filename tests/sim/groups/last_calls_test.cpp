@@ -16,7 +16,8 @@ class Job : public SimulatedJob {
   void end(int rank, Ending ending) {
     hosts[rank].run([=, this] {
       Communicator& group = *process(rank).communicator;
-      if (ending == Ending::end_calls) return group.end_calls({kTimeout, [=, this](auto, int) { ended[rank] = true; }});
+      if (ending == Ending::end_calls)
+        return group.end_calls({kTimeout, [=, this](const auto&, int) { ended[rank] = true; }});
       group.change({}, [=, this](const Succession::Outcome& outcome) { ended[rank] = outcome.index() == 0; });
     });
   }

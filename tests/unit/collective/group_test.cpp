@@ -25,6 +25,7 @@ TEST_P(Messages, TagsAreTakenInAnyOrderAndEachInItsOwn) {
   std::vector<Numbers> sent{pattern(0, 100'000), pattern(1, 3), pattern(2, 100'000), {}, pattern(4, 3)};
   const std::vector tags{7, 7, 8, 9, 7};
   std::vector<Operation> sends;
+  sends.reserve(sent.size());
   for (size_t index = 0; index < sent.size(); ++index)
     sends.push_back(job.groups[0]->send(bytes(sent[index]), 1, tags[index]));
   for (const size_t index : {3, 2, 0, 1, 4}) {

@@ -90,6 +90,7 @@ TEST(BundleRing, AWriterThatIsKilledLeavesOnlyWholeBundlesInOrder) {
 TEST(LocalTrunks, WakeOnlyAPartThatListensAndCountItsOverflows) {
   const Scenario scenario = two_switches("10s", pair_jobs(1));
   std::vector<PartId> owners;
+  owners.reserve(scenario.links.size());
   for (const Link& link : scenario.links) owners.push_back(link.from.id);  // Worker n hangs off switch n.
   const LocalTrunks trunks(scenario, owners, std::array<PartId, 2>{0, 1});
   LocalTrunks::End writer = trunks.end_of(0);

@@ -32,6 +32,7 @@ TEST_P(TwoSwitches, HoldALinksRateWithinOnePercentOnRealSockets) {
   SwitchSockets a(kLoopback);
   SwitchSockets b(kLoopback);
   std::vector<PartId> owners;
+  owners.reserve(scenario.links.size());
   for (const Link& link : scenario.links) owners.push_back(link.from.id);  // Worker n hangs off switch n.
   const std::vector<Address> trunks{a.trunk.address(), b.trunk.address()};
   const std::vector<PartId> parts{0, 1};
@@ -84,6 +85,7 @@ TEST(SwitchProcess, TakesBundlesOnlyFromTheRunsOwnSwitches) {
   UdpSocket sender(worker_address(0, port));
   UdpSocket receiver(worker_address(1, port));
   std::vector<PartId> owners;
+  owners.reserve(scenario.links.size());
   for (const Link& link : scenario.links) owners.push_back(link.from.id);
   const std::vector<PartId> parts{0, 1};
   const std::array apart{LocalTrunks(scenario, owners, {&parts[0], 1}), LocalTrunks(scenario, owners, {&parts[1], 1})};

@@ -41,6 +41,7 @@ int main(int argc, char** argv) {
   };
   {
     std::vector<std::jthread> searchers;
+    searchers.reserve(threads);
     for (unsigned i = 0; i < threads; ++i) searchers.emplace_back(search);
   }
   for (const auto& [situation, times] : counts) fmt::print("{:10} {}\n", times, situation);
