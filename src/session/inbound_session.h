@@ -43,9 +43,10 @@ class InboundSession final : public InboxTable, private OpenTask::Owner {
   void acknowledge_in_order(const Rail& from, Time arrived, const Arrival& packet);
   void acknowledge(const Rail& from, Time arrived, const Arrival& packet);
   void on_frame(const Frame& frame);
+  void on_mark_trial(const MarkTrial& trial);
   void append_session_frames() override;
-  void transmit_reply(ByteSpan frames) override { transmit(frames, reply_to_); }
-  void transmit(ByteSpan frames, const Rail& to);
+  void transmit_reply(ByteSpan frames) override { transmit(frames, reply_to_, reply_dscp_); }
+  void transmit(ByteSpan frames, const Rail& to, int dscp);
   void check_expiry();
   void earn_polling(Bytes received);
 
@@ -54,6 +55,7 @@ class InboundSession final : public InboxTable, private OpenTask::Owner {
   Duration grant_interval_{};
   Time reorders_until_ = Time::min();
   Rail reply_to_;
+  int reply_dscp_ = context_.settings.ack_dscp;
   bool has_rails_ = false;  // The initiator sends from several addresses at once.
   Time list_addresses_at_ = Time::min();
   HandshakePacket welcome_;

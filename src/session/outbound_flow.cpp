@@ -359,6 +359,8 @@ void OutboundFlow::on_replied(ByteSpan frames, Time arrived) {
       if (udp_) udp_->on_overflows(*overflows);
     } else if (const auto* echo = std::get_if<PathEcho>(&frame)) {
       if (udp_) udp_->on_echo(*echo);
+    } else if (const auto* mark = std::get_if<MarkEcho>(&frame)) {
+      if (udp_) udp_->on_mark_echo(*mark);
     } else if (const auto* addresses = std::get_if<Addresses>(&frame)) {
       if (udp_) udp_->on_addresses(*addresses);
     } else if (const auto* report = std::get_if<JobProgressReport>(&frame)) {

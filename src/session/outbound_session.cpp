@@ -77,6 +77,7 @@ std::optional<ByteSpan> OutboundSession::open_reply(const Rail& from, PortIndex 
   replies_.add(number);
   latest_reply_ = number;
   rails_.on_reply(from, port, number);
+  send_if_due(reply_mark_.on_reply(number, context_.clock.now()));
   return frames;
 }
 
@@ -96,6 +97,22 @@ void OutboundSession::on_window(const Window& window) {
 void OutboundSession::on_overflows(const Overflows& overflows) {
   if (latest_reply_ < window_reply_) return;
   if (std::exchange(overflows_, overflows.count) != overflows.count) control_.on_receiver_overflow();
+}
+
+void OutboundSession::on_mark_echo(const MarkEcho& echo) {
+  if (!reply_mark_.on_echo(echo)) return;
+  send_if_due(MarkTrial{MarkTrial::kFailed});
+  context_.events.record(LogLevel::warning, EventKind::paths, peer_, [&] {
+    return "the network drops acks from " + to_string(peer_) +
+           " because of their DSCP, so they now go without it: let that class pass, or change ack_dscp";
+  });
+}
+
+void OutboundSession::send_if_due(std::optional<MarkTrial> trial) {
+  if (!trial) return;
+  FrameWriter frames;
+  frames.add(*trial);
+  transmit_frames(rails_.for_control(), frames.bytes(), true);
 }
 
 void OutboundSession::on_addresses(const Addresses& addresses) {
@@ -296,6 +313,7 @@ void OutboundSession::probe_paths_if_due(RailIndex rail, bool has_much) {
 
 // The first probe to be answered selects the port for frames and urgent data, and its Ack shows what was lost.
 void OutboundSession::probe_paths_if_silent() {
+  send_if_due(reply_mark_.on_request(unanswered_for(), reply_time()));
   if (probes_.unanswered_for() <=
       std::min(2 * reply_time() + kMaxAckDelay, kMaxWaitBeforePathProbes) + 2 * context_.clock.patience())
     return;

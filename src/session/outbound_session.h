@@ -5,6 +5,7 @@
 #include "path/loss_recovery.h"
 #include "path/probe_schedule.h"
 #include "path/rail_set.h"
+#include "path/reply_mark.h"
 #include "platform/traffic_class.h"
 #include "session/batch_writer.h"
 #include "session/flow_session.h"
@@ -32,6 +33,7 @@ class OutboundSession final : public FlowSession,
   void on_window(const Window& window);
   void on_overflows(const Overflows& overflows);
   void on_echo(const PathEcho& echo) { rails_.on_echo(echo.token); }
+  void on_mark_echo(const MarkEcho& echo);
   void on_addresses(const Addresses& addresses);
   /// Says that the responder is the endpoint that was meant, so its list of addresses counts. A path may have taken the
   /// handshake to another one with the key, or back to this one, whose addresses would keep the session alive for good.
@@ -86,6 +88,7 @@ class OutboundSession final : public FlowSession,
   void detect_losses();
   void request_from(PathId path, ByteSpan frames);
   Time transmit_frames(PathId path, ByteSpan frames, bool is_path_probe, int copies = 1);
+  void send_if_due(std::optional<MarkTrial> trial);
   void probe_paths_if_due(RailIndex rail, bool has_much);
   void probe_paths_if_silent();
   void send_base_rtt_probe();
@@ -111,6 +114,7 @@ class OutboundSession final : public FlowSession,
   FlowControl control_;
   ProbeSchedule probes_;
   RailSet rails_;
+  ReplyMark reply_mark_;
   BatchWriter writer_;
   DataPassage passage_{context_.clock};
   Timer timer_;

@@ -137,8 +137,30 @@ struct Addresses {
   static void fields(auto& self, auto& codec) { codec(self.list); }
 };
 
+/// The initiator asks for pairs of echoes, one with the replies' DSCP and one without. Or it says that the mark has
+/// failed such a trial, and the session's replies then go without it.
+struct MarkTrial {
+  static constexpr int kType = 11;
+  static constexpr int kPairs = 8;
+  static constexpr uint32_t kFailed = 0;
+
+  uint32_t trial = kFailed;
+
+  static void fields(auto& self, auto& codec) { codec(self.trial); }
+};
+
+/// The responder answers a MarkTrial.
+struct MarkEcho {
+  static constexpr int kType = 12;
+
+  uint32_t trial = 0;
+  bool is_marked = false;
+
+  static void fields(auto& self, auto& codec) { codec(self.trial, self.is_marked); }
+};
+
 using Frame = std::variant<Ack, Window, JobProgressReport, PathProbe, Close, Overflows, Offer, Answer, Progress, Status,
-                           Detached, Reset, Awaited, Confirmation, Note, PathEcho, Addresses>;
+                           Detached, Reset, Awaited, Confirmation, Note, PathEcho, Addresses, MarkTrial, MarkEcho>;
 using FrameWriter = TlvWriter;
 
 }  // namespace taketurns
