@@ -8,6 +8,9 @@
 namespace taketurns {
 namespace {
 
+// A table that changes while it is read can lack entries that never changed, so it is read again.
+constexpr int kMaxReadings = 1000;
+
 thread_local NetlinkSocketUse* current_use = nullptr;
 
 }  // namespace
@@ -61,8 +64,15 @@ std::optional<std::vector<NetlinkMessage>> NetlinkMessage::exchange(uint16_t typ
   nlmsghdr head{static_cast<uint32_t>(sizeof head + body_.size()), type, static_cast<uint16_t>(NLM_F_REQUEST | flags)};
   const iovec parts[] = {{&head, sizeof head}, {const_cast<std::byte*>(body_.data()), body_.size()}};
   std::vector<NetlinkMessage> answers;
-  const Outcome outcome =
-      kernel && writev(kernel.get(), parts, 2) >= 0 ? read_answers(kernel.get(), answers) : Outcome::failed;
+  Outcome outcome = Outcome::interrupted;
+  for (int tries = 0; outcome == Outcome::interrupted && tries < kMaxReadings; ++tries) {
+    answers.clear();
+    outcome = kernel && writev(kernel.get(), parts, 2) >= 0 ? read_answers(kernel.get(), answers) : Outcome::failed;
+  }
+  if (outcome == Outcome::interrupted) {
+    errno = EAGAIN;
+    outcome = Outcome::failed;
+  }
   if (current_use != nullptr) {
     current_use->has_failed_ |= outcome == Outcome::failed;
     if (outcome != Outcome::failed) current_use->socket_ = std::move(kernel);
@@ -71,18 +81,17 @@ std::optional<std::vector<NetlinkMessage>> NetlinkMessage::exchange(uint16_t typ
 }
 
 NetlinkMessage::Outcome NetlinkMessage::read_answers(int socket, std::vector<NetlinkMessage>& answers) const {
-  for (;;) {
+  for (Outcome whole = Outcome::answered;;) {
     const ssize_t length = recv(socket, nullptr, 0, MSG_PEEK | MSG_TRUNC);
     std::vector<std::byte> datagram(std::max<ssize_t>(length, 0));
     if (length <= 0 || recv(socket, datagram.data(), datagram.size(), 0) != length) return Outcome::failed;
     for (ByteSpan rest = datagram; const std::optional<nlmsghdr> head = value_in<nlmsghdr>(rest);) {
       if (head->nlmsg_len < sizeof *head || head->nlmsg_len > rest.size()) return Outcome::failed;
       const ByteSpan body = rest.first(head->nlmsg_len).subspan(sizeof *head);
+      if ((head->nlmsg_flags & NLM_F_DUMP_INTR) != 0) whole = Outcome::interrupted;
       if (head->nlmsg_type == NLMSG_ERROR || head->nlmsg_type == NLMSG_DONE) {
         errno = -value_in<int>(body).value_or(0);
-        return errno == 0                            ? Outcome::answered
-               : errno == ENOMEM || errno == ENOBUFS ? Outcome::failed
-                                                     : Outcome::refused;
+        return errno == 0 ? whole : errno == ENOMEM || errno == ENOBUFS ? Outcome::failed : Outcome::refused;
       }
       if (body.size() < header_size_) return Outcome::failed;
       answers.emplace_back(*this).body_.assign(body.begin(), body.end());

@@ -74,7 +74,7 @@ class NetlinkMessage {
   }
 
  private:
-  enum class Outcome : uint8_t { answered, refused, failed };
+  enum class Outcome : uint8_t { answered, refused, failed, interrupted };
 
   void append(ByteSpan bytes);
   std::optional<std::vector<NetlinkMessage>> exchange(uint16_t type, uint16_t flags) const;
