@@ -31,9 +31,9 @@ Device describe(const HostInterface& chosen, Rate stated) {
           stated > Rate() ? stated : rate_for_planning(chosen)};
 }
 
-std::array<std::string, 3> interface_variables() {
+std::array<std::string, 4> interface_variables() {
   return {std::string(variable("TAKETURNS_INTERFACE")), std::string(variable("NCCL_SOCKET_IFNAME")),
-          std::string(variable("NCCL_SOCKET_FAMILY"))};
+          std::string(variable("NCCL_SOCKET_FAMILY")), std::string(variable("NCCL_COMM_ID"))};
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ struct Config : JobSettings {
 
   std::vector<Device> devices;
   InterfaceChoice chosen;                ///< Whichever device NCCL names, its connection uses all of these.
-  std::array<std::string, 3> chosen_by;  ///< The variables' values.
+  std::array<std::string, 4> chosen_by;  ///< The variables' values.
   UserKey user_key;
   /// It means the same as in EndpointOptions.
   int local_processes = 1;

@@ -38,9 +38,9 @@ struct HostInterface {
   Address address;
 };
 
-/// The running interfaces that NCCL_SOCKET_IFNAME and NCCL_SOCKET_FAMILY allow, or that NCCL would prefer without them.
-/// Links to containers are left out, unless they are named in full or nothing else is left. Throws
-/// Error(invalid_argument) if there is none.
+/// The running interfaces that NCCL_SOCKET_IFNAME and NCCL_SOCKET_FAMILY allow, or that NCCL would prefer without them,
+/// as by the subnet of NCCL_COMM_ID. Links to containers are left out, unless they are named in full or nothing else is
+/// left. Throws Error(invalid_argument) if there is none.
 std::vector<HostInterface> nccl_interfaces();
 /// Their names, for EndpointOptions::interfaces. It adds those that NCCL_SOCKET_IFNAME allows and whose links are down.
 std::string nccl_interface_list();

@@ -143,7 +143,7 @@ std::set<std::string> job_variables() {
   const auto add = [&](const char* name) { found.insert(fmt::format("{}={}", name, variable(name))); };
   std::ranges::for_each(kVariables, add, &Variable::name);
   std::ranges::for_each(kLocalSizes, add);
-  for (const char* name : {"NCCL_SOCKET_IFNAME", "NCCL_SOCKET_FAMILY"}) add(name);
+  for (const char* name : {"NCCL_SOCKET_IFNAME", "NCCL_SOCKET_FAMILY", "NCCL_COMM_ID"}) add(name);
   return found;
 }
 

@@ -6,6 +6,7 @@
 #include <linux/if.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
 
 #include "base/wildcard.h"
@@ -47,6 +48,12 @@ auto drawbacks_of(const NetlinkMessage& entry) {
 }
 
 }  // namespace
+
+int common_prefix(const Address& a, const Address& b) {
+  const auto [left, right] = std::ranges::mismatch(a.host, b.host);
+  const auto bytes = static_cast<int>(left - a.host.begin());
+  return 8 * bytes + (left != a.host.end() ? std::countl_zero(static_cast<uint8_t>(*left ^ *right)) : 0);
+}
 
 std::optional<std::vector<ListedInterface>> list_interfaces() {
   NetlinkMessage question(ifinfomsg{});

@@ -8,10 +8,15 @@
 
 namespace taketurns {
 
+/// How many leading bits two hosts' addresses share.
+int common_prefix(const Address& a, const Address& b);
+
 struct ListedInterface {
   struct Subnet {
     Address address;
     int prefix_length;  ///< An IPv4 address counts in its mapped form.
+
+    bool holds(const Address& other) const { return common_prefix(address, other) >= prefix_length; }
   };
 
   InterfaceIndex index;

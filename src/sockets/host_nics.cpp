@@ -19,16 +19,10 @@ namespace {
 
 constexpr size_t kMaxWays = 1 << 18;
 
-int common_prefix(const Address& a, const Address& b) {
-  const auto [left, right] = std::ranges::mismatch(a.host, b.host);
-  const auto bytes = static_cast<int>(left - a.host.begin());
-  return 8 * bytes + (left != a.host.end() ? std::countl_zero(static_cast<uint8_t>(*left ^ *right)) : 0);
-}
-
 bool shares_ipv4_subnet(const ListedInterface& own, std::span<const ListedInterface> all) {
   const auto is_in_own_subnet = [&](const ListedInterface::Subnet& other) {
     return std::ranges::any_of(own.subnets, [&](const ListedInterface::Subnet& each) {
-      return each.address.is_ipv4() && common_prefix(each.address, other.address) >= each.prefix_length;
+      return each.address.is_ipv4() && each.holds(other.address);
     });
   };
   return std::ranges::any_of(all, [&](const ListedInterface& other) {

@@ -129,13 +129,28 @@ std::optional<HostInterface> interface_with(const std::string& text) {
   return HostInterface{name.data(), address};
 }
 
+/// The first interface on the subnet of NCCL_COMM_ID, whatever NCCL_SOCKET_FAMILY says.
+std::vector<HostInterface> choose_beside_root() {
+  const std::string_view stated = variable("NCCL_COMM_ID");
+  if (stated.size() <= 1) return {};
+  const Address root = reading("NCCL_COMM_ID", [&] { return Address::resolve(stated); });
+  for (const ListedInterface& interface : permitted_interfaces()) {
+    for (const ListedInterface::Subnet& subnet : interface.subnets) {
+      if (subnet.holds(root) && subnet.address.zone == root.zone) return {{interface.name, subnet.address}};
+    }
+  }
+  return {};
+}
+
 std::vector<HostInterface> choose_as_nccl(const std::vector<Candidate>& running) {
   const std::string_view family = variable("NCCL_SOCKET_FAMILY");
   const std::string_view stated = variable("NCCL_SOCKET_IFNAME");
   std::vector<std::string_view> lists{"ib", "^docker,lo,virbr", "docker", "lo", "virbr"};
   if (stated.size() > 1) lists = {stated};
   for (const std::string_view list : lists) {
-    if (auto chosen = choose(running, NameList(list)); !chosen.empty()) return chosen;
+    std::vector<HostInterface> chosen = choose(running, NameList(list));
+    if (chosen.empty() && lists.size() > 1 && list == lists.front()) chosen = choose_beside_root();
+    if (!chosen.empty()) return chosen;
   }
   const std::string under = family.empty() ? "" : fmt::format("under NCCL_SOCKET_FAMILY={}, ", family);
   throw Error(ErrorCode::invalid_argument,

@@ -5,6 +5,7 @@
 #include "nccl/handle.h"
 #include "support/own_network.h"
 #include "support/temporary_folder.h"
+#include "taketurns/environment.h"
 
 namespace taketurns::nccl {
 namespace {
@@ -58,6 +59,33 @@ TEST_F(Settings, ChoosesInterfacesAsNcclDoes) {
     set("TAKETURNS_INTERFACE", "eth");
     EXPECT_THAT(error_of([&] { chosen_by("ens3"); }).what(),
                 AllOf(HasSubstr("TAKETURNS_INTERFACE"), HasSubstr("eth10")));
+  });
+  if (!permitted) GTEST_SKIP() << "no network namespaces";
+}
+
+TEST_F(Settings, PrefersTheSubnetOfTheRootAfterInfiniBandAsNcclDoes) {
+  const std::string setup =
+      "ip link add eth0 type veth peer name eth1; ip link set eth0 up; ip link set eth1 up;"
+      "ip addr add 192.0.2.1/24 dev eth0; ip addr add 198.51.100.1/25 dev eth1; ip addr add 198.51.100.129/25 dev "
+      "eth1;";
+  const bool permitted = in_own_network(setup + wait_for_link("eth0") + wait_for_link("eth1"), [&] {
+    const auto chosen_by = [&](const char* root) {
+      set("NCCL_COMM_ID", root);
+      return device_names();
+    };
+    set("NCCL_SOCKET_IFNAME", "");
+    EXPECT_THAT(chosen_by("198.51.100.200:5000"), ElementsAre("eth1"));
+    EXPECT_EQ(nccl_interfaces().at(0).address, Address::resolve("198.51.100.129:0"));
+    EXPECT_THAT(chosen_by("203.0.113.5:5000"), ElementsAre("eth0", "eth1"));
+    EXPECT_THAT(error_of([&] { chosen_by("192.0.2.9"); }).what(), HasSubstr("NCCL_COMM_ID"));
+    set("NCCL_SOCKET_IFNAME", "eth0");
+    EXPECT_THAT(chosen_by("198.51.100.200:5000"), ElementsAre("eth0"));
+    set("NCCL_SOCKET_IFNAME", "");
+    shell(
+        "ip link add ib0 type veth peer name other; ip link set ib0 up; ip link set other up;"
+        "ip addr add 203.0.113.1/24 dev ib0;" +
+        wait_for_link("ib0"));
+    EXPECT_THAT(chosen_by("198.51.100.200:5000"), ElementsAre("ib0"));
   });
   if (!permitted) GTEST_SKIP() << "no network namespaces";
 }
