@@ -13,7 +13,7 @@ namespace taketurns {
 enum class LogLevel : uint8_t {
   debug,    ///< Part of normal running, and may come many times in a burst.
   info,     ///< A lasting change.
-  warning,  ///< Data cannot be delivered.
+  warning,  ///< Data cannot be delivered, or a fault of the host or the network holds it back.
 };
 
 std::string_view to_string(LogLevel level);
@@ -26,7 +26,7 @@ enum class EventKind : uint8_t {
   guard,             ///< The guard against competing traffic has changed its state.
   loss,              ///< A flow has sent data again, or has timed out waiting for an ack.
   policer,           ///< A policer has been found, or its limit has been lifted.
-  paths,             ///< Source ports have been set aside or taken back, or the MTU has changed.
+  paths,             ///< Source ports have been set aside or taken back, or the MTU or the acks' DSCP has changed.
   stream,            ///< A stream has stalled, recovered or failed.
   long_wait,         ///< A group's operation has waited for 30 s, or twice as long as at its last such event.
   peer,              ///< A process of the job has died or is lost, or answers again.

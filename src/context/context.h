@@ -44,7 +44,7 @@ struct Context {
         clock(now),
         disk(world.disk, clock),
         nic(clock, platform.params, chosen.queue_budget, shared->nic_free_at, world.network.nics().size()),
-        ports(world.network, clock, chosen),
+        ports(world.network, clock, events, chosen),
         bursts(shared->bursts),
         handshake(world.crypto, world.network, key) {
     handshake.set_identity(shared->identity_for(handshake.identity()));
@@ -68,10 +68,10 @@ struct Context {
   Clock clock;
   TimedDisk disk;
   Nic nic;
+  EventLog events{clock};
   PortTable ports;
   SharedBursts& bursts;
   Handshake handshake;
-  EventLog events{clock};
   std::unique_ptr<Meter> meter;  ///< It is null unless status files are kept.
   NicTable nics{platform.network, clock, events, *shared};
   AddressBook peers;

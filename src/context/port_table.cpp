@@ -24,9 +24,10 @@ int wanted_ports(const Settings& settings) {
 
 }  // namespace
 
-PortTable::PortTable(Network& network, Clock& clock, const Settings& settings)
+PortTable::PortTable(Network& network, Clock& clock, EventLog& events, const Settings& settings)
     : network_(network),
       clock_(clock),
+      events_(events),
       size_(std::clamp(network.port_limit(), 1, wanted_ports(settings))),
       ports_(std::max(size_, kSparePort + 1)),
       sweep_(clock, [this] { sweep(); }) {}
@@ -49,8 +50,10 @@ int PortTable::Census::count(uint32_t& counted_in, Time now) {
 
 void PortTable::on_sent(PortIndex port) {
   ports_[port].was_used = true;
-  if (port != kListeningPort && !std::exchange(ports_[port].is_open, true))
-    sweep_.set_by(clock_.now() + kSweepInterval);
+  if (port == kListeningPort || std::exchange(ports_[port].is_open, true)) return;
+  sweep_.set_by(clock_.now() + kSweepInterval);
+  if (!network_.port_shortage().empty() && !std::exchange(has_told_of_shortage_, true))
+    events_.record(LogLevel::warning, EventKind::paths, {}, [&] { return std::string(network_.port_shortage()); });
 }
 
 void PortTable::on_reply(PortIndex port) { ports_[port].last_reply = clock_.now(); }

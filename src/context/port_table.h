@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "platform/event_log.h"
 #include "platform/platform.h"
 #include "platform/timer.h"
 
@@ -16,7 +17,7 @@ class PortTable {
   /// Each flow may use this many ports, even if that exceeds the budget.
   static constexpr int kMinPerFlow = 4;
 
-  PortTable(Network& network, Clock& clock, const Settings& settings);
+  PortTable(Network& network, Clock& clock, EventLog& events, const Settings& settings);
 
   /// Every PortIndex in use is below this, but for spare_toward().
   int size() const { return size_; }
@@ -76,6 +77,8 @@ class PortTable {
 
   Network& network_;
   Clock& clock_;
+  EventLog& events_;
+  bool has_told_of_shortage_ = false;
   const int size_;
   std::vector<Port> ports_;
   int flows_ = 0;

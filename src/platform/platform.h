@@ -72,6 +72,8 @@ class Network {
   }
   /// How many ports the endpoint may have open at once, the listening one included. Each PortIndex is below it.
   virtual int port_limit() const { return kMaxPaths; }
+  /// Says why a port below that limit could not be opened. It is empty if that has never happened.
+  virtual std::string_view port_shortage() const { return {}; }
   /// Whether this host may drop the peer's replies to the listening port, and not those to the others.
   virtual bool needs_other_port(const Address& /*peer*/) { return false; }
   /// The UDP number from which this port sends to `peer`. It opens the port, and is empty if that fails.

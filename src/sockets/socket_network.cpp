@@ -247,6 +247,7 @@ std::vector<Address> SocketNetwork::own_addresses() const {
 std::vector<std::string> SocketNetwork::warnings() const {
   constexpr Bytes kAmpleBuffer{4'000'000};
   std::vector<std::string> all = nics_ ? nics_->warnings() : std::vector<std::string>();
+  if (!ports_.shortage().empty()) all.push_back(ports_.shortage());
   if (receive_capacity() >= kAmpleBuffer) return all;
   all.push_back(
       fmt::format("this host grants a socket {} to receive in, and no more than that can arrive in each round trip. "

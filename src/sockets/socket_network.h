@@ -50,6 +50,7 @@ class SocketNetwork final : public Network {
   void set_dscp(int dscp) override { dscp_ = dscp; }
   void transmit_reply(const Rail& to, size_t length, int dscp) override;
   int port_limit() const override { return ports_.limit(); }
+  std::string_view port_shortage() const override { return ports_.shortage(); }
   std::optional<uint16_t> number_of(PortIndex port, const Address& peer) override;
   bool needs_other_port(const Address& peer) override;
   void close_port(PortIndex port) override;

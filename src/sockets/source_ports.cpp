@@ -1,5 +1,7 @@
 #include "sockets/source_ports.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -9,6 +11,8 @@ namespace taketurns {
 namespace {
 
 constexpr Duration kReopenDelay = std::chrono::seconds(1);
+// A flow needs a few ports to get round a dead path, so these may take the last descriptors.
+constexpr int kVitalSockets = 6;
 constexpr int kDataReadsInARow = 8;
 // Replies come first. But after this many in a row, the listening socket has as many reads.
 constexpr int kRepliesInARow = 64;
@@ -63,14 +67,15 @@ std::unique_ptr<UdpSocket> SourcePorts::open_other(const Address& local, uint16_
   UdpSocket::Options options =
       options_with(has_range ? PortRange{first_source_port(range_), range_.last} : PortRange{});
   options.remember_reply_sources = false;
-  options.is_optional = true;
+  options.is_optional = open_others_ >= kVitalSockets;
+  options.has_optional_outlets = true;
   for (int tries = 1; tries <= kTries; ++tries) {
     auto socket = std::make_unique<UdpSocket>(local, options);
     const uint16_t number = socket->address().port;
     if (local.port != 0) return socket;
     if (has_range ? number != avoided || tries == kTries : number != avoided && number % 3 != 0) return socket;
   }
-  throw Error(ErrorCode::system, "few ports are left");
+  throw Error(ErrorCode::system, "few ports are left, so widen net.ipv4.ip_local_port_range");
 }
 
 PortIndex SourcePorts::twin_at(const Address& source) {
@@ -103,7 +108,11 @@ void SourcePorts::open(PortIndex port) {
     checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket->descriptor(), &event), "cannot watch a socket");
     sockets_[port] = std::move(socket);
     ++open_others_;
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    despite_exceptions([&] {
+      shortage_ = fmt::format("only {} source ports could be opened, so flows may use fewer paths: {}",
+                              open_others_ + 1, error.what());
+    });
     open_again_ = std::chrono::steady_clock::now() + kReopenDelay;
   }
 }

@@ -41,6 +41,8 @@ class SourcePorts {
   /// Returns the port's socket, and opens it if need be. Returns null if descriptors or ports have run out, which the
   /// flow sees as a dead path.
   UdpSocket* find(PortIndex port);
+  /// Says why a port could not be opened. It is empty if that has never happened.
+  const std::string& shortage() const { return shortage_; }
   /// Keeps an open port's socket for a lane, even if the port is closed meanwhile.
   std::shared_ptr<UdpSocket> share(PortIndex port) const { return sockets_[port]; }
   /// The next find() reopens the port with another number, if the range has one free.
@@ -68,6 +70,7 @@ class SourcePorts {
   std::vector<Address> twin_addresses_;  // See twin_at().
   int open_others_ = 0;
   Time open_again_{};
+  std::string shortage_;
   std::array<epoll_event, kMaxSockets> ready_;
   size_t ready_count_ = 0;
   size_t next_ready_ = 0;

@@ -22,6 +22,8 @@ constexpr double kBacklogPart = 0.25;
 constexpr Duration kBacklogTime = std::chrono::milliseconds(20);
 // An interface that is created anew has another index, and leaves an idle outlet behind.
 constexpr size_t kMaxOutlets = 4 * kMaxNics;
+// Optional sockets leave the application this many descriptors, or half of a lower limit.
+constexpr rlim_t kReservedDescriptors = 256;
 
 // Nobody sends to these reserved multicast groups, so a socket that is bound to one takes no packet from its port's
 // owner. Linux never uses such an address as a source.
@@ -32,7 +34,8 @@ Address unused_group(bool is_ipv4, uint16_t port) {
 // Linux always returns the lowest free descriptor, so its number shows how many are in use.
 bool is_spare(int descriptor) {
   rlimit limit{};
-  return getrlimit(RLIMIT_NOFILE, &limit) != 0 || static_cast<rlim_t>(descriptor) < limit.rlim_cur / 2;
+  return getrlimit(RLIMIT_NOFILE, &limit) != 0 ||
+         static_cast<rlim_t>(descriptor) < limit.rlim_cur - std::min(limit.rlim_cur / 2, kReservedDescriptors);
 }
 
 bool set_option(const Descriptor& socket, int level, int option, int value) {
@@ -61,8 +64,9 @@ UdpSocket::UdpSocket(const Address& listen, Options options) : options_(std::mov
   } else if (listen.is_ipv4()) {
     socket_ = open_socket(AF_INET, options_.is_private);
   }
-  if (!socket_) throw errno_error("cannot open a UDP socket");
-  if (options_.is_optional && !is_spare(socket_.get())) throw Error(ErrorCode::system, "few descriptors are left");
+  if (!socket_ && errno != EMFILE) throw errno_error("cannot open a UDP socket");
+  if (!socket_ || (options_.is_optional && !is_spare(socket_.get())))
+    throw Error(ErrorCode::system, "too many open files for another UDP socket, so raise `ulimit -n`");
 
   const int buffer = static_cast<int>(std::min<int64_t>(options_.buffer.count(), INT_MAX / 2));
   if (!set_option(socket_, SOL_SOCKET, SO_RCVBUFFORCE, buffer)) set_option(socket_, SOL_SOCKET, SO_RCVBUF, buffer);
@@ -180,6 +184,7 @@ std::shared_ptr<UdpSocket> UdpSocket::outlet(uint32_t interface, bool is_ipv4) {
   despite_exceptions([&] {
     Options options = options_;
     options.shares_port = true;
+    options.is_optional = options.has_optional_outlets;
     opened = std::make_shared<UdpSocket>(unused_group(is_ipv4, address_.port), std::move(options));
     outlets_[{interface, is_ipv4}] = opened;
   });

@@ -56,7 +56,8 @@ class UdpSocket {
     bool may_fragment = true;            ///< If not, a datagram beyond the path's known MTU is refused.
     bool is_private = false;             ///< Whether forked children lose it; see Descriptor::open_private().
     bool any_family = false;             ///< Whether 0.0.0.0 stands for IPv6 too, as it always does with port 0.
-    bool is_optional = false;  ///< If so, it and its outlets leave half of all descriptors to the application.
+    bool is_optional = false;            ///< If so, it leaves the last descriptors to the application.
+    bool has_optional_outlets = false;
     bool shares_port = false;  ///< As SO_REUSEPORT.
     PortRange ports{};         ///< Where to find a free port, if the address has none.
     std::function<ssize_t(int, const msghdr*, int)> send_message = ::sendmsg;  ///< Tests inject errors here.

@@ -85,6 +85,25 @@ TEST(SourcePorts, LeaveHalfOfTheDescriptors) {
   EXPECT_THAT(count, testing::AllOf(testing::Gt(1), testing::Le(8)));
 }
 
+TEST(SourcePorts, LeaveAFixedNumberOfDescriptorsButAlwaysTakeAFewAndSayWhatIsLacking) {
+  rlimit before{};
+  getrlimit(RLIMIT_NOFILE, &before);
+  const rlimit usual{1024, before.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+  std::vector<Descriptor> files;
+  const auto open_beside = [&](int open_files) {
+    while (files.empty() || files.back().get() < open_files) files.emplace_back(dup(STDERR_FILENO));
+    SourcePorts ports(loopback(), {});
+    const size_t count = open_all(ports).size();
+    return std::pair(count, ports.shortage());
+  };
+  const auto lacks_files = testing::HasSubstr("ulimit -n");
+  EXPECT_THAT(open_beside(600), testing::Pair(kMaxPaths, ""));
+  EXPECT_THAT(open_beside(1000), testing::Pair(7, lacks_files));
+  EXPECT_THAT(open_beside(1019), testing::Pair(3, lacks_files));
+  setrlimit(RLIMIT_NOFILE, &before);
+}
+
 TEST(SourcePorts, TakeScarceDescriptorsOnlyForTheListeningPortsOutlets) {
   SourcePorts ports(loopback(), {});
   UdpSocket& other = *ports.find(1);
