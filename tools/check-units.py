@@ -16,7 +16,8 @@ QUERIES = [
     f"match declRefExpr({IN_A_SOURCE}, to({PRIVATE}))",
     f"match typeLoc({IN_A_SOURCE}, loc(qualType(hasDeclaration({PRIVATE}))))",
 ]
-MATCH = re.compile(r'^(.+?)(:\d+):\d+: note: "meant" binds here$(?s:.*?)^(.+?)(:\d+):\d+: note: "root" binds here$', re.M)
+PLACE = r"^(.+?)(:\d+):\d+: note: "
+MATCH = re.compile(f'{PLACE}"meant" binds here$(?s:.*?){PLACE}"root" binds here$', re.MULTILINE)
 
 
 def main(query: str, build: str, unit: str) -> bool:
