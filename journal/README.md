@@ -64,7 +64,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [spare-turns](spare-turns.md) | Issue spare grants early, so that the link does not idle between them. | Stands |
 | [names](names.md) | Resolve a host name in the background, and try its addresses one at a time. | Stands |
 | [answering-for-finished-transfers](answering-for-finished-transfers.md) | Let a running peer answer for the finished transfers of its folder. | Stands |
-| [what-only-the-application-knows](what-only-the-application-knows.md) | Leave to the application what no end of a stream can know. | Stands |
+| [what-only-the-application-knows](what-only-the-application-knows.md) | Refuse to resume until a sender has shown or named its source, and a receiver has said where it stands. | Stands |
 | [limits-of-the-threat-model](limits-of-the-threat-model.md) | Say which suspected holes lie outside the threat model. | Stands |
 | [bytes-that-are-not-checked](bytes-that-are-not-checked.md) | Add no check to shared memory or to decryption in place. | Stands |
 

@@ -73,6 +73,8 @@ taketurns_result taketurns_sender_open_sized(size_t options_size, taketurns_endp
     const auto given = options ? read_options(options, options_size) : kDefaultOptions;
     auto chosen = common_options<SenderOptions>(given);
     chosen.urgent = given.urgent;
+    chosen.checks_source = given.checks_source;
+    if (given.source_version != nullptr) chosen.source_version = given.source_version;
     if (given.uncommitted_limit != 0) chosen.uncommitted_limit = bytes_argument(given.uncommitted_limit);
     const auto limit = given.queue_limit != 0 ? std::optional(bytes_argument(given.queue_limit)) : std::nullopt;
     const Peer address = required(peer, "peer");
@@ -175,6 +177,7 @@ taketurns_result taketurns_receiver_open_sized(size_t options_size, taketurns_en
     const auto given = options ? read_options(options, options_size) : kDefaultOptions;
     auto chosen = common_options<ReceiverOptions>(given);
     if (given.window != 0) chosen.window = bytes_argument(given.window);
+    chosen.at_least_once = given.at_least_once;
     if (given.posted_only) chosen.window = Bytes(0);
     if (given.max_message != 0) chosen.max_message = bytes_argument(given.max_message);
     Endpoint& owner = required(endpoint, "endpoint")->endpoint;

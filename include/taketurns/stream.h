@@ -133,7 +133,8 @@ struct StreamOptions {
   /// The stream fails once the peer has been silent, or either end's disk has not answered, for this long. A time under
   /// 0.5 s counts as that.
   Duration timeout = std::chrono::seconds(30);
-  /// The position of a durable stream's application, if it saves that itself. The default is the state folder's cursor.
+  /// The position of a durable stream's application, if it saves that itself. The default is the state folder's cursor,
+  /// which a receiver may use only if it is `seekable` or `at_least_once`.
   std::optional<Cursor> resume_from;
   /// Lets a durable stream repair a receiver that lost acknowledged bytes, if both ends set it. A sender thereby says
   /// that it can read its source from any position (see SendStream::seek_request). A receiver says that it holds
@@ -156,6 +157,13 @@ struct StreamOptions {
   /// Error(fenced) at a peer that knows of a later attempt, even if that peer has lost its state.
   uint32_t attempt = 0;
   uint32_t peer_attempt = 0;
+  /// Lets a durable sender resume or seek without reading the earlier part of its source. Give any text that changes
+  /// whenever that part may have, such as a run's ID. Both ends save the stream's first, and a later sender with
+  /// another or none fails with Error(diverged). See SendStream::send().
+  std::string source_version;
+  /// Lets a durable receiver do without `resume_from`. It then gets a message again if it crashes before the commit,
+  /// and even an acknowledged one if both ends' state folders are restored or lost.
+  bool at_least_once = false;
 };
 
 struct SenderOptions : StreamOptions {
@@ -164,8 +172,8 @@ struct SenderOptions : StreamOptions {
   /// The key of the peer's endpoint, in place of this one's. The handshake then adds a P-256 exchange, so whoever has
   /// only read that key cannot decrypt the stream. They could still connect to the peer, or pose as it.
   std::optional<Key> peer_key;
-  /// Says that the application has checked its source against the cursor that it resumes from. After a seek back, the
-  /// stream then sends each message at once, and does not wait until it has matched a saved digest.
+  /// Says that the application compares its source by its own means with each cursor that it resumes from or seeks to.
+  /// After a seek back, the stream then sends each message at once, and does not wait until it has matched a digest.
   bool checks_source = false;
   /// A durable stream finishes once its receiver has heard that the end is acknowledged, or else at the timeout. Clear
   /// this to wait only 1 s, if the receiving application succeeds without that news.
@@ -223,8 +231,12 @@ class SendStream : public Stream {
   /// Queues the next message, at any time from opening. Its bytes must not change until the transport lets go of the
   /// owner, which it does by the time that the message is acknowledged, a seek is requested or the stream fails.
   /// After a restart, messages that the receiver already has are checked against its digest and not sent again.
+  ///
+  /// A sender that resumes or seeks past the stream's first byte must show that its source still has the earlier ones.
+  /// Either it has a `source_version`, or it passes those bytes in order to its endpoint's extend_digest(), after the
+  /// opening or the request. Until then send(), finish() and seek() throw Error(invalid_argument).
   virtual void send(Payload message) = 0;
-  /// Queues the stream's end.
+  /// Queues the stream's end, unless that is queued already.
   virtual void finish() = 0;
   /// The number of the next message that send() will queue, and the offset of its first byte. Its digest is zero
   /// until all that is queued has been sent, and `resume_from` takes such a cursor only while it is among the last

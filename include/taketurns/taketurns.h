@@ -152,7 +152,8 @@ typedef struct taketurns_cursor {
   uint8_t issuer[7];  ///< Which opening of a receiver issued it. Save it with the rest, but do not compare it.
 } taketurns_cursor;
 
-/// A cursor's digest continued over `bytes`. It starts at zero.
+/// A cursor's digest continued over `bytes`. It starts at zero. A sender that resumes or seeks without a
+/// `source_version` must first pass the earlier part of its source through this.
 taketurns_result taketurns_extend_digest(taketurns_endpoint* endpoint, const void* bytes, size_t size,
                                          uint64_t* digest);
 
@@ -176,6 +177,9 @@ typedef struct taketurns_stream_options {
   uint64_t uncommitted_limit;  ///< For senders.
   uint32_t attempt;
   uint32_t peer_attempt;
+  const char* source_version;  ///< For senders.
+  bool checks_source;          ///< For senders.
+  bool at_least_once;          ///< For receivers.
 } taketurns_stream_options;
 
 typedef struct taketurns_sender taketurns_sender;

@@ -66,6 +66,7 @@ Outflow::Outflow(const FlowHost& host, FlowContent content, uint32_t peer, const
     : FlowEnd(host, std::move(content), peer,
               {LogKind::acknowledged, LogKind::sender_stalled, LogKind::sender_flowing, LogKind::sender_failed}) {
   SenderOptions options;
+  options.source_version = content_.stream_name();  // The name decides every byte.
   fill_in(options, [this] {
     if (watch(*stream_)) host_.on_change();
   });
@@ -101,6 +102,7 @@ Inflow::Inflow(const FlowHost& host, FlowContent content, uint32_t peer, std::sh
       memory_(std::move(burst_buffer)) {
   ReceiverOptions options;
   options.window = Bytes(0);
+  options.at_least_once = true;  // A burst has no effect but its record, which the audit checks.
   fill_in(options, [this] {
     const bool has_changed = watch(*stream_);
     if (take_messages() || has_changed) host_.on_change();

@@ -13,6 +13,7 @@
 #include "context/send_task.h"
 #include "context/shared_state.h"
 #include "context/spare_tasks.h"
+#include "durable/source_checks.h"
 #include "platform/event_log.h"
 #include "platform/meter.h"
 #include "platform/timed_disk.h"
@@ -89,6 +90,7 @@ struct Context {
   std::map<InboxTable*, Duration> offer_rounds;  ///< The longest Offer::round of each session that has had one.
   ClosedReceivers closed_receivers;
   DeclaredWaits waits;
+  const std::shared_ptr<SourceChecks> source_checks = std::make_shared<SourceChecks>();
 };
 
 }  // namespace taketurns

@@ -27,7 +27,8 @@ void Ledger::save(const Cursor& place, bool finished, const Fence& fence) {
                     .issuer = own.incarnation & Cursor::kMaxIssuer,
                     .lock = own.epoch != 0 ? own.lock : wanted().lock,
                     .earlier_issuer = own.predecessor,
-                    .lent_digest = resumed.lent_digest});
+                    .lent_digest = resumed.lent_digest,
+                    .source_version = source_version});
 }
 
 void Ledger::save_holder(const Fence& fence) {

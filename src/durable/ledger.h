@@ -10,6 +10,9 @@ namespace taketurns {
 /// ephemeral stream has one without a disk, whose saves are done at once.
 class Ledger : private CursorFile {
  public:
+  /// In place of SavedState::source_version, after a start with no state. Zero says that no version was given.
+  static constexpr uint64_t kUnknownVersion = 1;
+
   /// Reads the file, and throws as CursorFile and Resumption do. `role` is "sender" or "receiver".
   Ledger(Disk* disk, std::string_view stream, std::string_view role, const std::optional<Cursor>& resume_from,
          Disk::Report on_saved, Duration read_timeout);
@@ -38,6 +41,7 @@ class Ledger : private CursorFile {
   KnownPeer peer = saved().peer;
   bool is_in_doubt = saved().is_in_doubt;
   uint64_t crc_bytes = resumed.crc_bytes;
+  uint64_t source_version = saved() == SavedState{} ? kUnknownVersion : saved().source_version;
   HostSet first_addresses = saved().first_addresses;
 
  private:

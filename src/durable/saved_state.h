@@ -33,6 +33,7 @@ struct SavedState {
   uint64_t lock = 0;            // That of the last incarnation which was admitted.
   uint64_t earlier_issuer = 0;  // The issuer found this one at its opening.
   uint64_t lent_digest = 0;     // The digest that it gave to a cursor without one, XOR that cursor's issuer.
+  uint64_t source_version = 0;  // A checksum of StreamOptions::source_version, or see Ledger::kUnknownVersion.
 
   bool is_possible() const { return highest_epoch < kMaxCount && peer_epoch < kMaxCount; }
   bool operator==(const SavedState&) const = default;
@@ -40,7 +41,7 @@ struct SavedState {
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
           self.peer.receiver_name, self.is_in_doubt, self.holder, self.peer.address, self.first_addresses,
           self.former_bytes, self.crc_bytes, self.issuer, self.lock, self.earlier_issuer, self.holder.last_served,
-          self.lent_digest);
+          self.lent_digest, self.source_version);
     codec.require(self.is_possible());
   }
 };

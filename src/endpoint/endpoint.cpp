@@ -86,7 +86,9 @@ void Endpoint::declare_burst(Bytes size) {
 }
 
 uint64_t Endpoint::extend_digest(uint64_t digest, std::span<const std::byte> bytes) const {
-  return extend_fingerprint(digest, bytes);
+  const uint64_t extended = extend_fingerprint(digest, bytes);
+  reactor().source_checks().on_digested(digest, bytes.size(), extended);
+  return extended;
 }
 
 Statistics Endpoint::statistics() const { return reactor().statistics(); }

@@ -101,7 +101,7 @@ bool SendCalls::send(Payload message) {
 bool SendCalls::finish() {
   require_working(stream_);
   if (is_seek_requested()) return false;
-  if (!stream_.queued().ended) stream_.finish();
+  stream_.finish();
   last_queued_.ended = true;
   return true;
 }

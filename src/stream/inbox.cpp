@@ -26,12 +26,22 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
       ephemeral_epoch_(ephemeral_epoch),
       is_position_confirmed_(!options.checks_position) {
   if (options.window < Bytes(0) || options.max_message < Bytes(0)) refuse("a size is negative");
+  // Nothing in a state folder tells a restart from a restore, or a first run from one whose folders were both wiped.
+  if (durable_ && !options.resume_from && !seekable_ && !options.at_least_once) {
+    refuse(
+        "a durable receiver must say where it resumes. Pass the cursor that you save with your own state as "
+        "`resume_from`, and a zero cursor at first. Or set `at_least_once`, if messages may come again after a crash "
+        "or a restore");
+  }
   if (context.inboxes.contains(name_)) refuse("a receiver of this name is already open");
   if (is_before(committed_, ledger_.saved().cursor) && !seekable_) {
     fail(ErrorCode::history_lost, fmt::format("the receiving application resumes at byte {}, but had committed {}",
                                               committed_.bytes, ledger_.saved().cursor.bytes));
   }
-  if (!ledger_.resumed.is_linked) ledger_.remember({});
+  if (!ledger_.resumed.is_linked) {
+    ledger_.remember({});
+    ledger_.source_version = Ledger::kUnknownVersion;
+  }
   if (durable_) {
     committed_ends_ =
         std::make_unique<MessageEnds>(context.disk, name_, ledger_.history(), ledger_.resumed.start, timeout_);
@@ -201,6 +211,7 @@ void Inbox::on_progress(const Progress& progress) {
   replayed_ = progress.replayed;
   impasse_ = progress.impasse;
   sender_awaits_commits_ = progress.awaits_commits;
+  if (progress.source_version != Ledger::kUnknownVersion) ledger_.source_version = progress.source_version;
   fence_.adopt_epoch(progress.receiver_epoch);
   deaf_until_ = progress.hears_receiver ? Time() : context_.clock.now() + kStallAfter;
   const bool is_heard = progress.hears_receiver && has_message() == reassembly_.has_message();

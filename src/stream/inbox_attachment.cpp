@@ -25,13 +25,15 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   sender_acknowledged_ = offer.acknowledged_bytes;
   peer_heard_ = true;
   reassembly_.forget_incomplete();
+  if (reassembly_.whole().messages == 0) ledger_.source_version = offer.source_version;
   answer_ = {.binding = binding_,
              .seekable = seekable_,
              .committed = committed_,
              .held = reassembly_.whole(),
              .handed_over = reassembly_.handed_over().messages,
              .age_at_offer = fence_.age(),
-             .crc_bytes = ledger_.crc_bytes};
+             .crc_bytes = ledger_.crc_bytes,
+             .source_version = ledger_.source_version};
   const std::optional<Cursor> commit = ledger_.history().last_within_bytes(offer.acknowledged_bytes);
   if (offer.acknowledged_bytes < committed_.bytes && commit && commit->messages > 0) answer_.last_acknowledged = commit;
   answered_at_.reset();

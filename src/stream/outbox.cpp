@@ -23,6 +23,8 @@ Outbox::Outbox(Context& context, StreamFlow& flow, std::string name, const Sende
       queue_(ledger_.resumed.start, digest_function(), {saved(), ledger_.history(), !options.checks_source}),
       burst_(context.bursts, flow.burst_part()),
       resumed_at_(queue_.base()),
+      checks_source_(options.checks_source),
+      source_version_(durable_ ? checksum_of_version(options.source_version) : 0),
       acknowledged_(acknowledged_at_opening()),
       replayed_(kMaxReplayedEnds),
       request_timer_(context.clock, [this] { on_request_due(); }),
@@ -31,6 +33,7 @@ Outbox::Outbox(Context& context, StreamFlow& flow, std::string name, const Sende
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
   if (has_another_receiver()) fence_.disregard_holder(!saved().ended || ledger_.is_in_doubt);
   if (ledger_.crc_bytes != ledger_.saved().crc_bytes) forget_digests();
+  check_source_before(queue_.base());
   binding_ = flow.add(*this);
   try {
     context.outboxes.emplace(name_, this);
@@ -81,9 +84,15 @@ void Outbox::set_split(FlowSplit split) {
   split_ = split;
 }
 
+void Outbox::finish() {
+  if (!queue_.end().ended || seek_request_ || state_ == StreamState::failed) return enqueue({}, true);
+  require_known_source();
+}
+
 void Outbox::enqueue(Payload message, bool is_end) {
   throw_if_failed();
   if (seek_request_) refuse("the receiver stands elsewhere, so seek() must come first");
+  require_known_source();
   if (queue_.end().ended) refuse("its end has already been queued");
   const Bytes size(message.bytes.size());
   if (size > kMaxMessageSize) {
@@ -154,6 +163,7 @@ void Outbox::seek(const Cursor& given) {
   if (!seek_request_) refuse("no seek has been requested");
   const Cursor place = *seek_request_;
   if (given != place) return crc_bytes_of_request_ > 0 ? fail_before_crc() : diverge(place);
+  require_known_source();
   if (std::exchange(ledger_.crc_bytes, crc_bytes_of_request_) != crc_bytes_of_request_) {
     resumed_at_ = {};
     forget_digests();

@@ -27,7 +27,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void set_blocked(bool blocked) override { waits_.set_blocked(blocked); }
   void send(Payload message) override { enqueue(std::move(message), false); }
   void set_split(FlowSplit split) override;
-  void finish() override { enqueue({}, true); }
+  void finish() override;
   Cursor queued() const override;
   uint64_t handed_over() const override;
   uint64_t released() const override { return queue_.base().messages; }
@@ -155,6 +155,15 @@ class Outbox final : public SendStream, public StreamEnd {
   void follow_hand_over(uint64_t messages);
   void diverge(const Cursor& place);
 
+  // outbox_source.cpp decides whether the application's source is known to hold the bytes before the queue.
+  static uint64_t checksum_of_version(std::string_view version);
+  void check_source_before(const Cursor& place);
+  bool has_shown_source() const { return !source_check_ || source_check_->has_passed(); }
+  /// Why the stream must fail once the application goes on. It is empty if there is no such cause.
+  std::string_view objection_to_version() const;
+  bool is_source_known() const;
+  void require_known_source();
+
   // outbox_requests.cpp decides when to ask the receiver, and what to say.
   void on_request_due();
   void probe() override { send_request(); }
@@ -188,6 +197,10 @@ class Outbox final : public SendStream, public StreamEnd {
   BurstAccount burst_;
   bool is_metered_ = false;  // The flow's meter counts it as having data on the way.
   Cursor resumed_at_;        // This is where it resumed, until it forgets its digests.
+  const bool checks_source_;
+  const uint64_t source_version_;
+  std::optional<SourceChecks::Check> source_check_;  // It is empty if the stream needs none.
+  bool has_used_source_ = false;                     // The application has gone on from the place of that check.
   std::optional<Cursor> seek_request_;
   uint64_t crc_bytes_of_request_ = 0;
   // Where the queue ended when the request dropped it. This is cleared once the application has seen the request.

@@ -130,6 +130,7 @@ void Outbox::align() {
                 "release 0.3. To send it again unchecked, remove the sender's state");
   }
   if (seekable_ && !(is_queued && is_comparable)) return request_seek(place, answer_.crc_bytes);
+  if (has_used_source_ && !is_source_known()) return fail(ErrorCode::diverged, objection_to_version());
   queue_.send_from(place.messages);
   if (std::exchange(handed_over_, answer_.handed_over) != handed_over_) notify();
   reconcile();
@@ -139,6 +140,7 @@ void Outbox::align() {
 void Outbox::request_seek(const Cursor& place, uint64_t crc_bytes) {
   crc_bytes_of_request_ = crc_bytes;
   seek_request_ = place;
+  check_source_before(place);
   dropped_unseen_ = queue_.end();
   queue_.reset(queue_.base());
   note_progress();
@@ -196,6 +198,8 @@ void Outbox::save_verified_commit() {
   const Cursor before = ledger_.wanted().cursor;
   if (falls_short_of(verified_commit_, before)) return;
   ledger_.is_in_doubt = false;
+  if (ledger_.source_version != source_version_ && is_verified() && is_source_known())
+    ledger_.source_version = source_version_;
   if (!falls_short_of(verified_commit_, queue_.known_prefix().end())) has_asked_for_proof_ = false;
   // After a jump past the saved cursor, only the receiver can say that the history is of the same bytes. It may come
   // from a restored state of another run, and would then vouch for what was never delivered.

@@ -201,6 +201,7 @@ Offer Outbox::offer() const {
           .round = offer_round(),
           .unserved = durable_ && !is_over() ? liveness_.unserved() : Duration{},
           .seekable = seekable_,
+          .source_version = source_version_,
           .is_for_standby = ledger_.wanted().cursor == Cursor{} && peer() != attached_at_,
           .is_inquiry = flow_.destination().is_visiting()};
 }
@@ -222,7 +223,8 @@ Progress Outbox::progress() {
                          ? waits_.token(context_.clock.awake())
                          : WaitToken{},
           .stamps = fence_.lease().take_stamps(),
-          .awaits_commits = context_.clock.now() < awaits_commits_until_};
+          .awaits_commits = context_.clock.now() < awaits_commits_until_,
+          .source_version = is_verified() && is_source_known() ? source_version_ : Ledger::kUnknownVersion};
 }
 
 // What the flow goes on repeating once this stream is closed.

@@ -84,6 +84,7 @@ struct Offer {
   Duration round{};                     // It may be repeated as rarely as this, unless it is Awaited.
   Duration unserved{};                  // For this long, apart from freezes, no receiver has served the sender.
   bool seekable = false;
+  uint64_t source_version = 0;  // See SavedState. A receiver takes it if it holds nothing.
   bool is_for_standby = false;  // Nothing is acknowledged, and the name has led to another address than the holder's.
   bool is_inquiry = false;      // The sender has a receiver, and asks only whether this one serves a successor.
 
@@ -91,6 +92,7 @@ struct Offer {
     codec(self.binding, self.name, self.durable, self.credentials, self.made_after, self.receiver_name,
           self.knows_receiver, self.acknowledged_bytes, self.name_is_unconfirmed, self.same_address, self.round,
           self.unserved, self.seekable, self.is_for_standby, self.is_inquiry);
+    if (codec.has_more(self.source_version != 0)) codec(self.source_version);
   }
 };
 
@@ -129,10 +131,12 @@ struct Answer {
   Duration age_at_offer{};
   uint64_t crc_bytes = 0;                   // See SavedState.
   std::optional<Cursor> last_acknowledged;  // The last remembered commit within Offer::acknowledged_bytes.
+  uint64_t source_version = 0;              // See SavedState.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.age_at_offer,
           self.crc_bytes, self.last_acknowledged);
+    if (codec.has_more(self.source_version != 0)) codec(self.source_version);
   }
 };
 
@@ -200,10 +204,12 @@ struct Progress {
   WaitToken blocked;         // This is set if the receiver has all that is queued, and the application waits.
   Stamps stamps;
   bool awaits_commits = false;  // The application has lately waited for a small commit, so none is to be delayed.
+  uint64_t source_version = 0;  // See SavedState. It is unknown until the sender may continue the stream.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed,
           self.impasse, self.age_at_answer, self.rest, self.blocked, self.stamps, self.awaits_commits);
+    if (codec.has_more(self.source_version != 0)) codec(self.source_version);
   }
 };
 

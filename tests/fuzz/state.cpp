@@ -66,10 +66,14 @@ void play(FuzzedDataProvider& input) {
   bool has_awaited = false;
   for (Duration time{}; time < 3s + (has_awaited ? kSuccessorsWait : 0s); time += 100ms, bed.run_for(100ms)) {
     has_awaited |= awaits_a_lease(sender) || awaits_a_lease(*sink.stream);
-    if (const std::optional<Cursor> place = sender.seek_request()) sender.seek(*place);
-    if (is_over(sender) || sender.queued().ended) continue;
-    sender.send(Payload::copy_of(random_bytes(10)));
-    if (!is_over(sender)) sender.finish();
+    try {
+      if (const std::optional<Cursor> place = sender.seek_request()) sender.seek(*place);
+      if (is_over(sender) || sender.queued().ended) continue;
+      sender.send(Payload::copy_of(random_bytes(10)));
+      if (!is_over(sender)) sender.finish();
+    } catch (const Error& error) {  // A state may name another version of the source, or lack one.
+      if (error.code() != ErrorCode::diverged || !is_over(sender)) throw;
+    }
   }
   if (!is_over(sender) || !is_over(*sink.stream)) std::abort();
 }

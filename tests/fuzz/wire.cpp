@@ -86,7 +86,11 @@ void play(FuzzedDataProvider& input) {
   bed.filter = [&](const sim::Datagram& packet) { return tamper(input, bed, packet); };
   for (int step = 0; step < 10 && sender.state() != StreamState::finished; ++step) {
     bed.run_for(100ms);
-    if (const std::optional<Cursor> place = sender.seek_request()) sender.seek(*place);
+    try {
+      if (const std::optional<Cursor> place = sender.seek_request()) sender.seek(*place);
+    } catch (const Error& error) {  // A forged Answer may name another version of the source.
+      if (error.code() != ErrorCode::diverged || !behind_seal) throw;
+    }
   }
   bed.filter = nullptr;
   if (behind_seal) return;

@@ -71,10 +71,13 @@ auto constructor(Self* (*open)(EndpointOptions, Own...), EndpointOptions (*read_
 Holder<SharedSender> open_sender(Endpoint& endpoint, const std::string& peer, const std::string& name, bool durable,
                                  bool seekable, double timeout, const std::optional<Cursor>& resume_from,
                                  bool accepts_new_peer, uint32_t attempt, uint32_t peer_attempt, bool urgent,
-                                 std::optional<uint64_t> queue_limit, std::optional<uint64_t> uncommitted_limit) {
+                                 std::optional<uint64_t> queue_limit, std::optional<uint64_t> uncommitted_limit,
+                                 const std::string& source_version, bool checks_source) {
   const std::optional<Bytes> limit = queue_limit ? std::optional(bytes_argument(*queue_limit)) : std::nullopt;
   SenderOptions options{
       stream_options(durable, seekable, timeout, resume_from, accepts_new_peer, attempt, peer_attempt), urgent};
+  options.source_version = source_version;
+  options.checks_source = checks_source;
   if (uncommitted_limit) options.uncommitted_limit = bytes_argument(*uncommitted_limit);
   return Holder<SharedSender>(
       without_gil([&] { return new SharedSender(endpoint.open_sender(peer, name, options, limit)); }));
@@ -82,10 +85,12 @@ Holder<SharedSender> open_sender(Endpoint& endpoint, const std::string& peer, co
 
 Holder<SharedReceiver> open_receiver(Endpoint& endpoint, const std::string& name, bool durable, bool seekable,
                                      double timeout, const std::optional<Cursor>& resume_from, bool accepts_new_peer,
-                                     uint32_t attempt, uint32_t peer_attempt, uint64_t window, uint64_t max_message) {
-  const ReceiverOptions options{
+                                     uint32_t attempt, uint32_t peer_attempt, uint64_t window, uint64_t max_message,
+                                     bool at_least_once) {
+  ReceiverOptions options{
       stream_options(durable, seekable, timeout, resume_from, accepts_new_peer, attempt, peer_attempt),
       bytes_argument(window), bytes_argument(max_message)};
+  options.at_least_once = at_least_once;
   return Holder<SharedReceiver>(without_gil([&] { return new SharedReceiver(endpoint.open_receiver(name, options)); }));
 }
 
@@ -175,9 +180,11 @@ void bind_endpoints(py::module_& module) {
       endpoint_class<Endpoint>(module, "Endpoint", "A UDP port with a thread that serves its streams.", &open_endpoint,
                                "listen"_a = to_string(EndpointOptions().listen), "state_folder"_a = py::none());
   opener(type, "open_sender", &open_sender, "peer"_a, "name"_a)("urgent"_a = false, "queue_limit"_a = py::none(),
-                                                                "uncommitted_limit"_a = py::none());
+                                                                "uncommitted_limit"_a = py::none(),
+                                                                "source_version"_a = "", "checks_source"_a = false);
   opener(type, "open_receiver", &open_receiver, "name"_a)("window"_a = ReceiverOptions().window.count(),
-                                                          "max_message"_a = ReceiverOptions().max_message.count());
+                                                          "max_message"_a = ReceiverOptions().max_message.count(),
+                                                          "at_least_once"_a = false);
   type.def("extend_digest", &extend_digest, "digest"_a, "data"_a,
            "A cursor's digest continued over `data`. It starts at zero.");
   type.def(

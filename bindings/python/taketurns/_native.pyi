@@ -155,6 +155,8 @@ class Endpoint(_AnyEndpoint, _Closing):
         urgent: bool = ...,
         queue_limit: int | None = None,
         uncommitted_limit: int | None = None,
+        source_version: str = ...,
+        checks_source: bool = ...,
     ) -> Sender: ...
     def open_receiver(
         self,
@@ -169,6 +171,7 @@ class Endpoint(_AnyEndpoint, _Closing):
         peer_attempt: int = ...,
         window: int = ...,
         max_message: int = ...,
+        at_least_once: bool = ...,
     ) -> Receiver: ...
     def extend_digest(self, digest: int, data: _Input) -> int: ...
 

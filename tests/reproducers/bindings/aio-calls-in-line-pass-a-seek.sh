@@ -11,7 +11,7 @@ from check import *
 records = [b"%03d" % number * 1000 for number in range(40)]
 async def main():
     endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-    sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=10, queue_limit=10_000)
+    sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=10, queue_limit=10_000, source_version="1")
     while True:
         sends = [asyncio.create_task(aio.send(sender, record)) for record in records[sender.queued.messages:]]
         try:

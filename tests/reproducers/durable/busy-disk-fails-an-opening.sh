@@ -16,12 +16,12 @@ if role == "sender":
         sender.send(b"step")
     hear("done")
     sys.exit()
-receivers = [endpoint.open_receiver(name, durable=True) for name in names]
+receivers = [endpoint.open_receiver(name, durable=True, at_least_once=True) for name in names]
 ends = [receiver.receive().end for receiver in receivers]
 for receiver, end in [] if CONTROL else zip(receivers, ends):
     receiver.start_commit(end)
 try:
-    endpoint.open_receiver("one-more", durable=True, timeout=3).close()
+    endpoint.open_receiver("one-more", durable=True, timeout=3, at_least_once=True).close()
     verdict(False, "the stream was opened")
 except tt.StorageError as error:
     verdict(True, error)

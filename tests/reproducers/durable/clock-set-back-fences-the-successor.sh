@@ -17,7 +17,7 @@ C
 cat >sender.py <<'J'
 import os, sys, time, taketurns as tt
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=8)
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=8, source_version="1")
 while True:
     try:
         for number in range(sender.queued.messages, 20):

@@ -18,7 +18,7 @@ int main() {
   };
   const pid_t target = spawn([&] {
     Endpoint endpoint({.listen = address, .key = key, .state_folder = "receiver"});
-    Receiver receiver = endpoint.open_receiver("rows", {{.durable = true}});
+    Receiver receiver = endpoint.open_receiver("rows", {{.durable = true, .at_least_once = true}});
     Message message;
     while (!(message = receiver.receive(10s)).end.ended) ++delivered;
     receiver.commit(message.end, 10s);

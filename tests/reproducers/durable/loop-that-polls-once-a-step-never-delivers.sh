@@ -28,7 +28,7 @@ int run_steps(EventLoop& loop, Stream& stream, const char* role, const auto& ste
 int main() {
   start([] {
     Endpoint endpoint(options_at(7000));
-    Receiver in = endpoint.open_receiver("steps", {{.durable = true}});
+    Receiver in = endpoint.open_receiver("steps", {{.durable = true, .at_least_once = true}});
     while (true) in.start_commit(in.receive(kForever).end);
     return 0;
   });
@@ -45,7 +45,7 @@ int main() {
   });
   const pid_t receiver = start([] {
     EventLoop loop(options_at(7003));
-    const auto in = loop.transport().open_receiver("steps", {{.durable = true}});
+    const auto in = loop.transport().open_receiver("steps", {{.durable = true, .at_least_once = true}});
     return run_steps(loop, *in, "receiver", [&] {
       while (const std::optional<Message> message = in->receive()) in->commit(message->end);
     });

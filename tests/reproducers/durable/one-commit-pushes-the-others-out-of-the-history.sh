@@ -25,7 +25,7 @@ cat >receiver.py <<'J'
 import taketurns as tt
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True)
+receiver = endpoint.open_receiver("s", durable=True, at_least_once=True)
 while not (message := receiver.receive()).ended:
     if message.end.messages % 10000 == 0: receiver.commit(message.end)
     if message.end.messages % 1000 == 0: tell(f"has-{message.end.messages}")

@@ -9,7 +9,7 @@ import sys, taketurns as tt
 from check import *
 source, size = bytes(range(250)) * 400, int(sys.argv[1])
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=4)
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=4, source_version="1")
 while True:
     try:
         while (at := sender.queued.bytes) < int(sys.argv[2]):

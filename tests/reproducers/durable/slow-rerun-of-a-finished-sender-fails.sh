@@ -22,7 +22,7 @@ J
 cat >receiver.py <<'J'
 import taketurns as tt
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True)
+receiver = endpoint.open_receiver("s", durable=True, at_least_once=True)
 while not (message := receiver.receive()).ended: receiver.start_commit(message.end)
 receiver.commit(message.end)
 J

@@ -6,7 +6,7 @@
 new - <<'J' 2>/dev/null &
 import taketurns as tt
 from check import *
-receiver = (endpoint := tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")).open_receiver("s", durable=True)
+receiver = (endpoint := tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")).open_receiver("s", durable=True, at_least_once=True)
 while not (message := receiver.receive()).ended:
     if CONTROL:
         receiver.start_commit(message.end)

@@ -11,7 +11,7 @@ int receive() {
   Endpoint endpoint({.listen = local(7000), .key = key, .state_folder = "receiver"});
   std::vector<Receiver> streams;
   for (int index = 0; index < count; ++index)
-    streams.push_back(endpoint.open_receiver(std::to_string(index), {{.durable = true}}));
+    streams.push_back(endpoint.open_receiver(std::to_string(index), {{.durable = true, .at_least_once = true}}));
   return pause();
 }
 

@@ -12,7 +12,7 @@ int main() {
   auto& queued = shared<std::atomic<bool>>();
   const pid_t receiver = start([&] {
     Endpoint endpoint({.listen = local(7000), .key = key, .state_folder = "receiver"});
-    Receiver in = endpoint.open_receiver("data", {{.durable = true, .timeout = 5s}});
+    Receiver in = endpoint.open_receiver("data", {{.durable = true, .timeout = 5s, .at_least_once = true}});
     try {
       for (; received < 2 * kBurst; ++received) {
         if (received == kBurst) await([&] { return queued.load(); });

@@ -23,7 +23,7 @@ int main() {
   const EndpointOptions source{.listen = local(7001), .key = key, .state_folder = "source"};
   const pid_t receiver = start([&]() -> int {
     Endpoint endpoint({.listen = local(7000), .key = key, .state_folder = "target"});
-    Receiver in = endpoint.open_receiver("data", {{.durable = true}});
+    Receiver in = endpoint.open_receiver("data", {{.durable = true, .at_least_once = true}});
     while (true) in.start_commit(in.receive(60s).end);
   });
   if (end_of(start([&] {

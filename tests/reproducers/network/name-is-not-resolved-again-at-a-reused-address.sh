@@ -11,7 +11,7 @@ from procs import *
 
 def worker(key, name):
     endpoint = tt.Endpoint(tt.Key.from_text(key), "0.0.0.0:7000", state_folder=name)
-    stream = endpoint.open_receiver(f"for {name}", durable=True, timeout=100)
+    stream = endpoint.open_receiver(f"for {name}", durable=True, timeout=100, at_least_once=True)
     while True:
         stream.commit(stream.receive().end)
 

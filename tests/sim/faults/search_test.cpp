@@ -24,11 +24,26 @@ TEST_P(FaultSearch, BreaksNoPromiseAndReachesTheRareCases) {
       EXPECT_GT(counts[role + " failed: " + cause], 0) << role << ' ' << cause;
     }
   }
-  for (const char* situation :
-       {"sender failed: fenced", "sender resumed", "receiver resumed", "resumed after the end", "receiver repaired",
-        "sender sought ahead", "stalled", "flushed", "flushed behind the receiver", "packet replayed",
-        "silent path set aside", "slow path set aside", "sought during a flush", "sleeper", "replaced while frozen",
-        "stranger took an address"}) {
+  for (const char* situation : {"sender failed: fenced",
+                                "sender resumed",
+                                "receiver resumed",
+                                "resumed after the end",
+                                "receiver repaired",
+                                "sender sought ahead",
+                                "stalled",
+                                "flushed",
+                                "flushed behind the receiver",
+                                "packet replayed",
+                                "silent path set aside",
+                                "slow path set aside",
+                                "sought during a flush",
+                                "sleeper",
+                                "replaced while frozen",
+                                "stranger took an address",
+                                "changed source refused",
+                                "version refused",
+                                "job restored with its effects",
+                                "job restored without its effects"}) {
     EXPECT_GT(counts[situation], 0) << situation;
   }
 }

@@ -21,7 +21,7 @@ class NamedPeer : protected TwoMachines {
   ~NamedPeer() { senders_.clear(); }
 
   SendStream& open_by_name(const StreamOptions& options, const std::string& name = "s") {
-    return *senders_.emplace_back(a.transport->open_sender(std::string("worker:7000"), name, {options}));
+    return *senders_.emplace_back(a.transport->open_sender(std::string("worker:7000"), name, a.with_version(options)));
   }
   /// Returns a durable stream on a new machine, from which the name leads to `c_`.
   SendStream& open_successor() {
@@ -31,7 +31,8 @@ class NamedPeer : protected TwoMachines {
       answer.set_value({c_.host.address()});
       return answer.get_future();
     });
-    return *senders_.emplace_back(successor.transport->open_sender(std::string("worker:7000"), "s", {kDurable}));
+    return *senders_.emplace_back(
+        successor.transport->open_sender(std::string("worker:7000"), "s", successor.with_version(kDurable)));
   }
   /// Returns a durable stream that is attached to `b`, and has sent nothing.
   SendStream& attach(bool accepts_new_peer = true) {

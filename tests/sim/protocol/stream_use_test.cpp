@@ -42,7 +42,7 @@ TEST_F(StreamUse, HundredsOfSlotsCarryTheirOwnStream) {
 TEST_F(StreamUse, ReopensAfterItsSessionIsForgotten) {
   const Sink& sink = b.open_sink({.durable = true, .timeout = kForever});
   for (const std::vector<std::byte>& message : messages) {
-    std::unique_ptr<SendStream> sender = a.transport->open_sender(b.host.address(), "s", {kDurable});
+    std::unique_ptr<SendStream> sender = a.transport->open_sender(b.host.address(), "s", a.with_version(kDurable));
     sender->send({message});
     bed.run_for(50ms);
     sender.reset();

@@ -54,14 +54,22 @@ class Machine {
   }
 
   SendStream& open_sender(const Machine& peer, const StreamOptions& options = {}, const std::string& name = "s") {
-    return *holdings_->senders.emplace_back(transport->open_sender(peer.host.address(), name, {options}));
+    return *holdings_->senders.emplace_back(transport->open_sender(peer.host.address(), name, with_version(options)));
   }
-  ReceiveStream& open_receiver(const ReceiverOptions& options = {}, const std::string& name = "s") {
+  SenderOptions with_version(const StreamOptions& common) const {
+    SenderOptions options{common};
+    options.source_version = source_version;
+    options.checks_source = checks_source;
+    return options;
+  }
+  ReceiveStream& open_receiver(ReceiverOptions options = {}, const std::string& name = "s") {
+    options.at_least_once = true;
     return *holdings_->sinks.emplace_back(Sink{transport->open_receiver(name, options)}).stream;
   }
   Sink& open_sink(const StreamOptions& options = {}, const std::string& name = "s") {
     Sink& sink = holdings_->sinks.emplace_back();
     ReceiverOptions draining{options};
+    draining.at_least_once = true;
     draining.max_message = Bytes(64 << 20);
     draining.on_change = [&sink] {
       while (const std::optional<Message> message = sink.stream->receive()) {
@@ -74,6 +82,8 @@ class Machine {
     return sink;
   }
 
+  std::string source_version = "1";  ///< These two are of the senders that open_sender() opens.
+  bool checks_source = false;
   Policy policy = Policy::taketurns;  ///< These are of the next process.
   Rate stated_rate = kRate;
   Bytes mtu{1500};

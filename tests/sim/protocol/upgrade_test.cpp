@@ -109,6 +109,7 @@ TEST_P(Upgrade, ResumesWithOnlyTheSendersState) {
 }
 
 TEST_P(Upgrade, ResumesWithOnlyTheApplicationsCursors) {
+  a.checks_source = true;
   open({.durable = true, .resume_from = old_cursor(1)}, {.durable = true, .resume_from = old_commit()});
   expect_a_refusal();
   reopen_sender({.durable = true, .resume_from = old_commit()});
@@ -116,6 +117,7 @@ TEST_P(Upgrade, ResumesWithOnlyTheApplicationsCursors) {
 }
 
 TEST_P(Upgrade, KeepsTheDigestOfCursorsThatAreEqual) {
+  a.checks_source = true;
   open({.durable = true, .resume_from = old_commit()}, {.durable = true, .resume_from = old_commit()});
   expect_the_rest();
 }
@@ -239,9 +241,19 @@ TEST_P(UpgradeWithFingerprint, RefusesOtherBytes) {
   EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
+TEST_P(UpgradeWithFingerprint, ResumesAProgramThatChecksItsSourceAndStatesNothing) {
+  restore_both();
+  a.source_version = "";
+  sink = &b.open_sink(kDurable, "file");
+  sender = &a.open_sender(b, kDurable, "file");
+  ASSERT_EQ(a.transport->extend_digest(0, ByteSpan(source).first(sender->queued().bytes)), sender->queued().digest);
+  send_rest();
+  expect_whole(had_finished() ? 0 : 1, end_after({}));
+}
+
 INSTANTIATE_TEST_SUITE_P(Releases, UpgradeWithFingerprint,
                          testing::Values("4e64cbff-unfinished", "4e64cbff-finished", "9a5212b5-unfinished",
-                                         "9a5212b5-finished"));
+                                         "9a5212b5-finished", "0210fb3d-unfinished", "0210fb3d-finished"));
 
 /// The receiver had committed two messages, and its application had saved the end of the third.
 class UpgradeBeyondTheCommit : public Upgrade {};

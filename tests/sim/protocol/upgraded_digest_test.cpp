@@ -43,6 +43,12 @@ class UpgradedDigest : public DeliveredStream {
     options.resume_from = place;
     sender = &a.open_sender(peer, options);
   }
+  /// If neither end has a state, nothing else can vouch for a cursor that continues a CRC.
+  void reopen_checked_sender(const StreamOptions& options, const Cursor& place) {
+    a.checks_source = true;
+    reopen_sender(b, options, place);
+    a.checks_source = false;
+  }
   void send_until(uint64_t count) {
     bed.run_for(kSuccessorsWait + 50ms);
     if (sender->seek_request()) sender->seek(own_cursor(sender->seek_request()->messages));
@@ -56,7 +62,7 @@ class UpgradedDigest : public DeliveredStream {
   void upgrade_and_deliver(uint64_t count, StreamOptions options = kDurable) {
     options.resume_from = crc_at(kOld);
     sink = &b.open_sink(options);
-    reopen_sender(b, options, crc_at(kOld));
+    reopen_checked_sender(options, crc_at(kOld));
     send_until(count);
     ASSERT_EQ(sender->acknowledged(), continued(count));
   }
@@ -206,6 +212,8 @@ TEST_F(UpgradedDigest, SenderAloneKeepsAChangedRecordOutOfARepair) {
 
 TEST_F(UpgradedDigest, EmptyReceiverIsRepairedOnlyOnceTheSendersStateIsRemoved) {
   upgrade_and_deliver(8, kAccepting);
+  reopen_sender(b, kAccepting, std::nullopt);
+  send_until(8);
   changed = 1;
   wipe(b);
   sink = &b.open_sink(kSeekable);
@@ -227,6 +235,7 @@ TEST_F(UpgradedDigest, SameRecordsPassWhicheverStatesAreLost) {
     if (lost & 1) wipe(a);
     if (lost & 2) wipe(b);
     restart_receiver({.durable = true, .resume_from = continued(count)});
+    a.checks_source = lost == 3;
     reopen_sender(b, kDurable, continued(kOld + lost));
     send_until(count += 2);
     ASSERT_EQ(sender->acknowledged(), continued(count)) << lost;
@@ -236,7 +245,7 @@ TEST_F(UpgradedDigest, SameRecordsPassWhicheverStatesAreLost) {
 TEST_F(UpgradedDigest, ProgramFollowsEachCursor) {
   constexpr uint64_t kCount = 20'000;
   ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = crc_at(kOld)}});
-  reopen_sender(b, kDurable, crc_at(kOld));
+  reopen_checked_sender(kDurable, crc_at(kOld));
   for (uint64_t i = 0; i < kCount; ++i) sender->send(Payload::copy_of(random_bytes(8, i)));
   for (Cursor place = receiver.committed(); place.messages < kCount;) {
     ASSERT_NE(bed.run_until([&] { return receiver.has_message(); }), kForever);
@@ -257,7 +266,7 @@ TEST_F(UpgradedDigest, SenderThatChecksItsSourceServesAnOldAndANewReceiverInTurn
       receiver->restart();
       receiver->open_sink(kSeekable);
       a.restart();
-      SenderOptions options{{.durable = true, .resume_from = start, .seekable = true}};
+      SenderOptions options = a.with_version({.durable = true, .resume_from = start, .seekable = true});
       options.checks_source = true;
       const std::unique_ptr<SendStream> stream = a.transport->open_sender(receiver->host.address(), "s", options);
       sender = stream.get();
@@ -386,7 +395,7 @@ TEST_F(UpgradedDigest, SmallCrcBeyondTheCommitResumesOnceTheSenderIsOpenedThere)
       EXPECT_EQ(failure_of(*sender), ErrorCode::diverged);
       EXPECT_EQ(sender->acknowledged(), Cursor{});
       restart_receiver({.durable = true, .resume_from = place});
-      reopen_sender(b, kDurable, place);
+      reopen_checked_sender(kDurable, place);
       send_until(place.messages + 1);
       EXPECT_EQ(sender->acknowledged(), continued(place.messages + 1, place.messages));
       EXPECT_EQ(sink->messages.size(), 1);
@@ -397,7 +406,7 @@ TEST_F(UpgradedDigest, SmallCrcBeyondTheCommitResumesOnceTheSenderIsOpenedThere)
 TEST_F(UpgradedDigest, SmallCrcResumesThoughBothStatesAreLost) {
   const Cursor place = small_crc();
   restart_receiver({.durable = true, .resume_from = place});
-  reopen_sender(b, kDurable, place);
+  reopen_checked_sender(kDurable, place);
   send_until(place.messages + 1);
   EXPECT_EQ(sender->acknowledged(), continued(place.messages + 1, place.messages));
 }
@@ -443,6 +452,7 @@ TEST_F(UpgradedDigest, SendersFingerprintResumesOnAnOldStateThoughItsReceiverIsF
     const std::vector<std::byte> bytes = first(8);
     sink = &b.open_sink({.durable = true, .resume_from = cursors[1], .seekable = is_seekable});
     sender = &a.open_sender(b, {.durable = true, .resume_from = cursors[0], .seekable = is_seekable});
+    ASSERT_EQ(own_cursor(4), cursors[0]);
     for (size_t at = cursors[0].bytes; at < bytes.size(); at += kRecordSize)
       sender->send(Payload::copy_of(ByteSpan(bytes).subspan(at, kRecordSize)));
     bed.run_for(kSuccessorsWait + 1s);

@@ -218,17 +218,30 @@ TEST_F(CStreams, AFailedStreamHasLetGoOfItsBuffers) {
 }
 
 TEST_F(CStreams, ADurableStreamResumesWithItsDigest) {
-  open({.durable = true});
+  open({.durable = true, .at_least_once = true});
   deliver("one");
-  open({.durable = true});
+  open({.durable = true, .at_least_once = true});
   taketurns_cursor place;
   ASSERT_OK(taketurns_receiver_committed(receiver_, &place));
   uint64_t digest = 0;
   ASSERT_OK(taketurns_extend_digest(there_, "one", 3, &digest));
   EXPECT_EQ(place.messages, 1);
   EXPECT_EQ(place.digest, digest);
+  EXPECT_EQ(taketurns_sender_send(sender_, "two", 3, kPatient), TAKETURNS_INVALID_ARGUMENT);
+  ASSERT_OK(taketurns_extend_digest(here_, "one", 3, &(digest = 0)));
   deliver("two");
   EXPECT_EQ(message_.end.messages, 2);
+}
+
+TEST_F(CStreams, ADurableStreamResumesUnreadOnlyWithItsVersion) {
+  const taketurns_stream_options silent{.durable = true};
+  EXPECT_EQ(taketurns_receiver_open(there_, "data", &silent, &receiver_), TAKETURNS_INVALID_ARGUMENT);
+  for (const char* text : {"one", "two"}) {
+    open({.durable = true, .source_version = "run 7", .at_least_once = true});
+    deliver(text);
+  }
+  open({.durable = true, .source_version = "run 8", .at_least_once = true});
+  EXPECT_EQ(taketurns_sender_send(sender_, "three", 5, kPatient), TAKETURNS_DIVERGED);
 }
 
 TEST_F(CStreams, ASeekRequestIsAResultOfItsOwn) {

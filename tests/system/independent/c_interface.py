@@ -53,6 +53,9 @@ StreamOptions = struct(
     uncommitted_limit=c_uint64,
     attempt=ctypes.c_uint32,
     peer_attempt=ctypes.c_uint32,
+    source_version=c_char_p,
+    checks_source=c_bool,
+    at_least_once=c_bool,
 )
 GroupOptions = struct(
     rank=c_int, size=c_int, members=POINTER(c_char_p), name=c_char_p, timeout=c_double, silence=c_double
@@ -134,8 +137,8 @@ class Endpoint:
         call("extend_digest", self.handle, *span(data), byref(extended))
         return extended.value
 
-    def open_sender(self, peer: str, name: str, **options: object) -> "Sender":
-        given = StreamOptions(**options)
+    def open_sender(self, peer: str, name: str, source_version: str = "", **options: object) -> "Sender":
+        given = StreamOptions(source_version=source_version.encode(), **options)
         handle = create("sender_open_sized", size_of(given), self.handle, peer.encode(), name.encode(), byref(given))
         return Sender(self, name, handle)
 

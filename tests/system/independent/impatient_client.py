@@ -21,7 +21,7 @@ from typing import Any
 import taketurns
 from guarded import Guarded
 from rig import events, note
-from stream_client import durable, endpoint, options, payload, plan
+from stream_client import durable, endpoint, open_sender, options, payload, plan
 from taketurns import aio
 
 tally: Counter[str] = Counter()
@@ -165,7 +165,7 @@ def send(stream: int, calls: Blocking) -> None:
         return False
 
     while True:
-        sender = endpoint.open_sender(plan["peer"], f"s{stream}", queue_limit=plan["queue_limit"], **options)
+        sender = open_sender(stream)
         try:
             if send_until_closing(sender):
                 threading.Event().wait()

@@ -33,12 +33,29 @@ def payload(stream: int, number: int) -> memoryview:
     return pool[offset : offset + size]
 
 
+def digest_before(place: taketurns.Cursor, stream: int) -> int:
+    digest = 0
+    for number in range(place.messages - place.ended):
+        digest = endpoint.extend_digest(digest, payload(stream, number))
+    return digest
+
+
+def open_sender(stream: int, **own: Any) -> taketurns.Sender:
+    """Every other stream that has an end shows its source again. The rest name its version."""
+    shows = bool(plan["totals"]) and stream % 2 == 1
+    version = "" if shows else f"seed {plan['seed']}"
+    sender: taketurns.Sender = endpoint.open_sender(
+        plan["peer"], f"s{stream}", queue_limit=plan["queue_limit"], source_version=version, **own, **options
+    )
+    if shows or plan.get("loses_state"):
+        digest_before(sender.queued, stream)
+    return sender
+
+
 def seek(sender: taketurns.Sender, stream: int) -> None:
     wanted = sender.seek_request
     if wanted is not None:
-        digest = 0
-        for number in range(wanted.messages - wanted.ended):
-            digest = endpoint.extend_digest(digest, payload(stream, number))
+        digest = digest_before(wanted, stream)
         with contextlib.suppress(taketurns.InvalidArgumentError):  # The request has changed meanwhile.
             sender.seek(wanted._replace(digest=digest))
 
@@ -71,9 +88,7 @@ def end_step(sender: taketurns.Sender, stream: int, count: int) -> None:
 def send(stream: int) -> None:
     checkpoint = plan.get("checkpoints", {}).get(str(stream))
     resume = taketurns.Cursor(*checkpoint) if checkpoint else None
-    sender = opened[stream] = endpoint.open_sender(
-        plan["peer"], f"s{stream}", queue_limit=plan["queue_limit"], resume_from=resume, **options
-    )
+    sender = opened[stream] = open_sender(stream, resume_from=resume)
     reused = bytearray(plan["largest"] if plan["kind"] == "ephemeral" else 0)
     while True:
         try:
@@ -126,7 +141,9 @@ def receive(stream: int) -> None:
         resume = taketurns.Cursor(*saved[-1]["end"]) if saved else taketurns.Cursor()
     posted_only = stream % 3 == 2
     window = 0 if posted_only else 16 << 20
-    receiver = opened[stream] = endpoint.open_receiver(f"s{stream}", resume_from=resume, window=window, **options)
+    receiver = opened[stream] = endpoint.open_receiver(
+        f"s{stream}", resume_from=resume, at_least_once=resume is None, window=window, **options
+    )
     buffers = [bytearray(plan["largest"]) for _ in range(2)]
     file = os.open(ledger, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     end = resume or receiver.committed

@@ -170,12 +170,46 @@ def test_unusable_arguments_are_refused_and_change_nothing(ends):
 
 
 def test_a_saved_cursor_resumes_a_durable_stream(ends):
-    sender, receiver = open_stream(ends, durable=True)
+    sender, receiver = open_stream(ends, durable=True, resume_from=taketurns.Cursor())
     saved = json.dumps(deliver(sender, receiver, b"one").end)
     assert receiver.committed == taketurns.Cursor(1, 3, ends[0].extend_digest(0, b"one"))
     receiver.close()
     receiver = ends[1].open_receiver("data", durable=True, resume_from=json.loads(saved))
     assert deliver(sender, receiver, b"two").end.messages == 2
+
+
+def test_a_durable_receiver_must_say_where_it_resumes(ends):
+    with pytest.raises(taketurns.InvalidArgumentError, match="`resume_from`.*`at_least_once`"):
+        ends[1].open_receiver("data", durable=True)
+    assert ends[1].open_receiver("data", durable=True, at_least_once=True).committed == taketurns.Cursor()
+
+
+def reopened_sender(ends, first, **options):
+    receiver = ends[1].open_receiver("data", durable=True, at_least_once=True)
+    sender = ends[0].open_sender(ends[1].address, "data", durable=True, **first)
+    deliver(sender, receiver, b"one")
+    sender.close()
+    return ends[0].open_sender(ends[1].address, "data", durable=True, **options), receiver
+
+
+def test_a_sender_resumes_only_once_it_has_shown_its_source(ends):
+    sender, receiver = reopened_sender(ends, {})
+    ends[0].extend_digest(0, b"ONE")
+    with pytest.raises(taketurns.InvalidArgumentError, match="`extend_digest`.*`source_version`"):
+        sender.send(b"two")
+    assert ends[0].extend_digest(0, b"one") == sender.queued.digest
+    assert deliver(sender, receiver, b"two").end.messages == 2
+
+
+@pytest.mark.parametrize("statement", [{"source_version": "run 7"}, {"checks_source": True}])
+def test_a_sender_may_vouch_for_its_source(ends, statement):
+    assert deliver(*reopened_sender(ends, statement, **statement), b"two").end.messages == 2
+
+
+def test_another_source_version_diverges(ends):
+    sender, _ = reopened_sender(ends, {"source_version": "run 7"}, source_version="run 8")
+    with pytest.raises(taketurns.DivergedError, match="another `source_version`"):
+        sender.send(b"two")
 
 
 def test_a_seekable_stream_repairs_a_receiver_that_forgot(ends):

@@ -87,8 +87,14 @@ def valid_calls(folder):
             endpoint,
             {
                 "__init__": {"key": key, "listen": "127.0.0.1:0", "state_folder": None, **SETTINGS},
-                "open_sender": {"peer": endpoint.address, **stream, "urgent": False, "queue_limit": 1000},
-                "open_receiver": {**stream, "window": 1000, "max_message": 1000},
+                "open_sender": {
+                    "peer": endpoint.address,
+                    **stream,
+                    "urgent": False,
+                    "queue_limit": 1000,
+                    "source_version": "1",
+                },
+                "open_receiver": {**stream, "window": 1000, "max_message": 1000, "at_least_once": False},
                 "extend_digest": {"digest": 0, "data": b""},
                 **either,
             },

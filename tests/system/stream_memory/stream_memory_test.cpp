@@ -33,7 +33,7 @@ void carry_until_failure(int64_t skipped, int& failures) {
   allocations_left = skipped;
   try {
     Sender sender = left.open_sender(right.address(), "stream", {{.durable = true}});
-    Receiver receiver = right.open_receiver("stream", {{.durable = true}});
+    Receiver receiver = right.open_receiver("stream", {{.durable = true, .at_least_once = true}});
     sender.send(message, 0s);
     EXPECT_ANY_THROW(sender.finish(0s));
     // It polls, since a blocked caller would serve the endpoints in their own threads' place.
@@ -142,7 +142,9 @@ class Transfer {
     allocations_left = left;
     const auto twice = [](const auto& call) { return succeeds(call) || succeeds(call); };
     return twice([this] { sender_ = left_->open_sender(right_->address(), "s", {{.durable = durable_}}); }) &&
-           twice([this] { receiver_ = right_->open_receiver("s", {{.durable = durable_, .on_change = [] {}}}); }) &&
+           twice([this] {
+             receiver_ = right_->open_receiver("s", {{.durable = durable_, .on_change = [] {}, .at_least_once = true}});
+           }) &&
            twice([this] { selector_.emplace().watch_acknowledged(*sender_, {.messages = 1}, 0); });
   }
 

@@ -43,7 +43,7 @@ class LaneStreams : public testing::TestWithParam<int> {
 TEST_P(LaneStreams, CarryMessagesOfEverySizeIntact) {
   SenderOptions sending;
   ReceiverOptions receiving;
-  sending.durable = receiving.durable = true;
+  sending.durable = receiving.durable = receiving.at_least_once = true;
   Sender sender = left_.open_sender(right_.address(), "s", sending);
   Receiver receiver = right_.open_receiver("s", receiving);
   std::mt19937 random(1);

@@ -84,6 +84,7 @@ TEST_F(SenderWaits, APlaceThatIsReadWhileASeekIsRequestedCoversTheDroppedMessage
   sender_.reset();
   receiver_.reset();
   sender_ = left_.open_sender(address_, "stream", {{.durable = true, .resume_from = first, .seekable = true}});
+  ASSERT_EQ(left_.extend_digest(0, message_), first.digest);
   sender_->send(ByteVector(10), kPatient);
   receiver_ = right_.open_receiver("stream", {seekable_});
   left_.wait_until([&] { return sender_->seek_request().has_value(); }, kPatient);
@@ -106,7 +107,8 @@ TEST_F(SenderWaits, FlushIgnoresLaterMessages) {
 TEST_F(SenderWaits, FinishOutlastsItsDeadlineUntilTheReceiverHasHeard) {
   EventLoop loop(options_for("loop"));
   Sender sender = left_.open_sender(loop.address(), "other", {{.durable = true, .timeout = 1h}});
-  const std::unique_ptr<ReceiveStream> receiver = loop.transport().open_receiver("other", {{.durable = true}});
+  const std::unique_ptr<ReceiveStream> receiver =
+      loop.transport().open_receiver("other", {{.durable = true, .at_least_once = true}});
   sender.start_finish();
   while (!receiver->has_message()) loop.poll();
   receiver->commit(receiver->receive().value().end);
@@ -140,7 +142,7 @@ TEST_F(SenderWaits, LoopThatIsPolledRarelyAsksToStayForARoundTrip) {
 }
 
 TEST_F(SenderWaits, ReadyWatchIsNoFlush) {
-  receiver_ = right_.open_receiver("stream", {{.durable = true}});
+  receiver_ = right_.open_receiver("stream", {{.durable = true, .at_least_once = true}});
   sender_ = left_.open_sender(address_, "stream", {{.durable = true}});
   for (int i = 0; i < 2; ++i) sender_->send(message_, kPatient);
   receiver_->receive(kPatient);

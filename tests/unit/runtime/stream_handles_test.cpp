@@ -49,7 +49,7 @@ TEST_F(StreamHandles, SendTheLastOfAQuickRunWithNoFurtherCall) {
 }
 
 TEST_F(StreamHandles, AcknowledgeNothingBeforeItsCommit) {
-  open({.durable = true});
+  open({.durable = true, .at_least_once = true});
   sender_->send(random_bytes(100), kPatient);
   const Cursor end = expect_message(random_bytes(100));
   EXPECT_THAT([&] { sender_->flush(100ms); }, throws_error(ErrorCode::deadline, to_string(right_.address())));
@@ -116,7 +116,7 @@ TEST_F(StreamHandles, LetGoOfABufferWhoseWaitIsCutShort) {
 }
 
 TEST_F(StreamHandles, HoldASenderBackAtItsQueueLimit) {
-  open({.durable = true}, Bytes(2'500'000));
+  open({.durable = true, .at_least_once = true}, Bytes(2'500'000));
   const ByteVector message = random_bytes(1'000'000);
   sender_->send(message, 0s);
   sender_->send(message, 0s);
@@ -138,7 +138,7 @@ TEST_F(StreamHandles, CarryABurstBeyondTheQueueLimitWithOneCommit) {
     receiver_.reset();
     const std::string name = durable ? "durable" : "ephemeral";
     sender_ = left_.open_sender(right_.address(), name, {{.durable = durable}}, Bytes(250'000));
-    receiver_ = right_.open_receiver(name, {{.durable = durable}});
+    receiver_ = right_.open_receiver(name, {{.durable = durable, .at_least_once = true}});
     const ByteVector bucket = random_bytes(100'000);
     const std::jthread sending([&] {
       for (int i = 0; i < 60; ++i) sender_->send(bucket, kPatient);
@@ -161,7 +161,7 @@ TEST_F(StreamHandles, QueueAWholeBurstForAReceiverThatIsStillSendingItsOwn) {
 }
 
 TEST_F(StreamHandles, FlushNoOtherBytesThanThoseDelivered) {
-  open({.durable = true});
+  open({.durable = true, .at_least_once = true});
   std::vector<Cursor> steps;
   for (uint64_t step = 0; step < 3; ++step) {
     sender_->send(random_bytes(100, step), kPatient);
@@ -170,13 +170,14 @@ TEST_F(StreamHandles, FlushNoOtherBytesThanThoseDelivered) {
   }
   sender_.reset();
   sender_ = left_.open_sender(right_.address(), "stream", {{.durable = true, .resume_from = steps[0]}});
+  ASSERT_EQ(left_.extend_digest(0, random_bytes(100, 0)), steps[0].digest);
   sender_->send(random_bytes(100, 99), kPatient);
   EXPECT_THAT([&] { sender_->flush(kPatient); }, throws_error(ErrorCode::diverged));
   EXPECT_EQ(sender_->acknowledged(), steps[0]);
 }
 
 TEST_F(StreamHandles, ResumeFromWhatWasQueuedAtAFlush) {
-  open({.durable = true});
+  open({.durable = true, .at_least_once = true});
   sender_->send(random_bytes(100), kPatient);
   receiver_->commit(expect_message(random_bytes(100)), kPatient);
   sender_->flush(kPatient);
@@ -189,6 +190,7 @@ TEST_F(StreamHandles, ResumeFromWhatWasQueuedAtAFlush) {
   };
   const Cursor without_digest{flushed.messages, flushed.bytes};
   resume(without_digest);
+  ASSERT_EQ(left_.extend_digest(0, random_bytes(100)), sender_->queued().digest);
   sender_->send(random_bytes(200), kPatient);
   receiver_->commit(expect_message(random_bytes(200)), kPatient);
   EXPECT_THAT([&] { resume({3, 400}); }, throws_error(ErrorCode::invalid_argument, "no digest"));
@@ -232,7 +234,7 @@ TEST_F(StreamHandles, FailWhenNoPeerHasTheKey) {
 }
 
 TEST_F(StreamHandles, ResumeAfterTheReceiverRestarts) {
-  open({.durable = true});
+  open({.durable = true, .at_least_once = true});
   for (uint64_t seed = 0; seed < 3; ++seed) sender_->send(random_bytes(1000, seed), kPatient);
   const Cursor first = expect_message(random_bytes(1000, 0));
   receiver_->commit(first, kPatient);
@@ -241,7 +243,7 @@ TEST_F(StreamHandles, ResumeAfterTheReceiverRestarts) {
   const uint16_t port = right_.address().port;
   right_.close();
   right_ = Endpoint(options_for("right", port));
-  receiver_ = right_.open_receiver("stream", {{.durable = true}});
+  receiver_ = right_.open_receiver("stream", {{.durable = true, .at_least_once = true}});
   EXPECT_EQ(receiver_->committed(), first);
   expect_message(random_bytes(1000, 1));
   receiver_->commit(expect_message(random_bytes(1000, 2)), kPatient);

@@ -62,7 +62,8 @@ class WatchBetweenCommits : public EndpointPair {
   }
   bool has_failed() const { return sender_ && sender_->status().error; }
 
-  Receiver receiver_ = right_.open_receiver("steps", {{.durable = true, .accepts_new_peer = true}});
+  Receiver receiver_ =
+      right_.open_receiver("steps", {{.durable = true, .accepts_new_peer = true, .at_least_once = true}});
   Endpoint without_state_{options_for("empty")};
   std::optional<Sender> sender_;
   Selector selector_;

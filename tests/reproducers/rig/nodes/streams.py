@@ -62,6 +62,14 @@ class End:
             return workload.message(self.spec["profile"], self.name, index)
         return struct.pack("QQ", self.id, index) + workload.message(self.spec["profile"], self.id, index)
 
+    def place_after(self, messages, count):
+        """This also shows the source to the library."""
+        size = digest = 0
+        for earlier in range(min(messages, count)):
+            size += len(data := self.source(earlier))
+            digest = self.endpoint.extend_digest(digest, data)
+        return tt.Cursor(messages, size, digest, messages > count)
+
     def send_all(self):
         spec = self.spec
         start = {"state": None, "start": tt.Cursor(), "checkpoint": tt.Cursor(*self.load([]))}[spec["resumes"]]
@@ -73,6 +81,7 @@ class End:
         count = (
             workload.message_count(spec["profile"], self.name if self.options["durable"] else self.id) * PLAN["length"]
         )
+        self.place_after(index, count)
         while True:
             try:
                 while index < count:
@@ -96,19 +105,20 @@ class End:
                 return self.record("acked", n=count + 1, by="finish")
             except tt.SeekRequestedError:
                 asked = sender.seek_request
-                size = digest = 0
-                for earlier in range(min(asked.messages, count)):
-                    size += len(data := self.source(earlier))
-                    digest = self.endpoint.extend_digest(digest, data)
+                place = self.place_after(asked.messages, count)
                 self.record("seek", at=asked.messages)
-                sender.seek(tt.Cursor(asked.messages, size, digest, asked.messages > count))
+                sender.seek(place)
                 index = asked.messages
 
     def receive_all(self):
         spec = self.spec
         cursor, chain = self.load([[], 0]) if spec["saves"] else (None, None)
         receiver = self.stream = self.endpoint.open_receiver(
-            self.name, resume_from=tt.Cursor(*cursor) if spec["saves"] else None, window=spec["window"], **self.options
+            self.name,
+            resume_from=tt.Cursor(*cursor) if spec["saves"] else None,
+            at_least_once=not spec["saves"],
+            window=spec["window"],
+            **self.options,
         )
         self.record("open", at=receiver.committed.messages, chain=chain)
         buffer = bytearray(5 << 20)

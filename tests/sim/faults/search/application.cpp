@@ -22,6 +22,7 @@ class SendingApplication final : public Application {
     source_ = incarnation_->source = &facts().sources.back();
     SenderOptions options{common};
     options.urgent = setup_.random.chance(0.2);
+    if (facts().states_source_version) options.source_version = std::to_string(facts().sources.size());
     if (options.resume_from && setup_.random.chance(0.3)) options.resume_from = Cursor{};
     // A sender that names no place to resume from shows what its disk holds.
     std::optional<Cursor> place = std::exchange(options.resume_from, std::nullopt);
@@ -36,8 +37,9 @@ class SendingApplication final : public Application {
     const bool may_doubt = must_doubt || receiver.lost_state() || facts().may_have_diverged() || receiver.aborted;
     setup_.findings.require(stream_->acknowledged() == saved || (may_doubt && stream_->acknowledged() == Cursor{}),
                             facts().name, "a sender shows what its disk holds, unless that is lost");
-    // The transport can judge only the bytes that it is given.
-    if (!source_->passes_through(place.value_or(saved), facts().varies_boundaries)) place = Cursor{};
+    // It must know where its own messages part. Whether the bytes are the same is often left to the transport.
+    const bool has_changed = has_changed_before(place.value_or(saved)) && whims_.chance(0.5);
+    if (!has_changed && !source_->passes_through(place.value_or(saved), facts().varies_boundaries)) place = Cursor{};
     if (place) {
       options.resume_from = place;
       stream_.reset();
@@ -54,13 +56,58 @@ class SendingApplication final : public Application {
     flushes_without_deadline_ = setup_.faults_are_on && setup_.random.chance(0.9);
     flush_chance_ = std::array{0.0, 0.0, 0.2, 1.0}[setup_.random.below(4)];
     if (setup_.random.chance(0.3)) setup_.transport.declare_burst(Bytes(1 + source_->bytes().size()));
+    show_source_before(stream_->queued());
+    goes_on_from_other_bytes_ = has_changed;
+    has_gone_on_ = false;
     return saved;
+  }
+
+  bool has_changed_before(const Cursor& place) const { return source_->own_form_of(place).digest != place.digest; }
+
+  /// It compares nothing. With a version it mostly reads nothing either, until the faults end.
+  void show_source_before(const Cursor& place) {
+    if (facts().states_source_version && setup_.faults_are_on && whims_.chance(0.8)) return;
+    const ByteSpan bytes = source_->bytes().first(std::min<size_t>(place.bytes, source_->bytes().size()));
+    const size_t half = whims_.below(bytes.size() + 1);
+    setup_.transport.extend_digest(setup_.transport.extend_digest(0, bytes.first(half)), bytes.subspan(half));
+  }
+
+  /// Makes a call that goes on from `place`, and returns whether the transport has allowed that.
+  bool goes_on_from(const Cursor& place, const std::function<void()>& call) {
+    try {
+      call();
+      return true;
+    } catch (const Error& error) {
+      const bool is_refusal = error.code() == ErrorCode::invalid_argument && has_changed_before(place);
+      if (error.code() == ErrorCode::diverged) setup_.stream.failure.on_failed(*incarnation_, error);
+      setup_.findings.require(is_refusal || error.code() == ErrorCode::diverged, incarnation_->label,
+                              "an unchanged source that was shown is not refused");
+      setup_.findings.reach(is_refusal ? "changed source refused" : "version refused");
+      return false;
+    }
+  }
+
+  /// The checkers object if any receiver gets these bytes.
+  void go_on_from_other_bytes() {
+    const Cursor place = stream_->queued();
+    if (goes_on_from(place,
+                     [&] { place.ended ? calls_->finish() : calls_->send(Payload::copy_of(source_->bytes())); })) {
+      setup_.findings.require(facts().states_source_version, incarnation_->label,
+                              "a changed source is refused at once");
+      setup_.findings.reach("version left to the receiver");
+    } else if (stream_->state() != StreamState::failed) {
+      abort();
+    }
   }
 
   Stream& open_end() override { return *stream_; }
   void destroy_stream() override { stream_.reset(); }
 
   void work() override {
+    if (goes_on_from_other_bytes_ && !stream_->seek_request()) {
+      if (!std::exchange(has_gone_on_, true)) go_on_from_other_bytes();
+      return;
+    }
     if (facts().durable && setup_.random.chance(0.5)) setup_.saved_cursor = stream_->acknowledged();
     // Another thread may answer a seek while this one flushes.
     if (flush_ && stream_->seek_request() && setup_.random.chance(0.5)) {
@@ -110,10 +157,16 @@ class SendingApplication final : public Application {
     setup_.findings.reach(place.bytes < stream_->queued().bytes ? "receiver repaired" : "sender sought ahead");
     setup_.stream.delivery.on_seek_request(*incarnation_, place, stream_->acknowledged());
     next_.reset();
-    if (source_->own_form_of(place) == place && !source_->passes_through(place, facts().varies_boundaries)) {
+    if (!has_changed_before(place) && !source_->passes_through(place, facts().varies_boundaries)) {
       return calls_->seek({.messages = UINT64_MAX});  // The same bytes, but in other messages.
     }
-    calls_->seek(source_->own_form_of(place));
+    goes_on_from_other_bytes_ = false;
+    show_source_before(place);
+    if (goes_on_from(place, [&] { calls_->seek(place); })) {
+      setup_.findings.require(!has_changed_before(place), incarnation_->label, "a changed source cannot seek");
+    } else if (stream_->state() != StreamState::failed) {
+      calls_->seek(source_->own_form_of(place));
+    }
   }
 
   /// False if it must wait for room.
@@ -122,7 +175,7 @@ class SendingApplication final : public Application {
     const ByteSpan rest = source_->bytes().subspan(place.bytes);
     if (facts().varies_boundaries ? rest.empty() : place.messages == source_->message_count()) {
       setup_.findings.trace("{} finishes after {}", incarnation_->label, describe(place));
-      return calls_->finish();
+      return goes_on_from(place, [&] { calls_->finish(); });
     }
     if (!next_) {
       next_ = facts().varies_boundaries ? rest.first(std::min(rest.size(), Source::draw_message_size(setup_.random)))
@@ -137,7 +190,7 @@ class SendingApplication final : public Application {
                                                        });
     if (!calls_->is_ready_for({*copy, copy})) return false;
     setup_.findings.trace("{} sends after {}", incarnation_->label, describe(place));
-    calls_->send({*copy, copy});
+    if (!goes_on_from(place, [&] { calls_->send({*copy, copy}); })) return false;
     next_.reset();
     if (setup_.random.chance(flush_chance_)) start_flush();
     return true;
@@ -157,6 +210,9 @@ class SendingApplication final : public Application {
   }
 
   const Source* source_ = nullptr;
+  Random whims_ = setup_.random.branch("source");
+  bool goes_on_from_other_bytes_ = false;
+  bool has_gone_on_ = false;
   std::shared_ptr<int> held_ = std::make_shared<int>();
   std::unique_ptr<SendStream> stream_;
   std::optional<SendCalls> calls_;
@@ -180,6 +236,7 @@ class ReceivingApplication final : public Application {
     stream_.reset();
     posted_.clear();
     ReceiverOptions options{common};
+    options.at_least_once = !options.resume_from;
     options.window = Bytes(std::array{0, 1, 5000, 16 << 20}[setup_.random.below(4)]);
     posts_ahead_ = options.window == Bytes(0) || setup_.random.chance(0.3) ? 1 + setup_.random.below(4) : 0;
     stream_ = setup_.transport.open_receiver(facts().name, options);
@@ -220,6 +277,9 @@ class ReceivingApplication final : public Application {
   void take(const Message& message) {
     setup_.findings.trace("{} receives up to {}", incarnation_->label, describe(message.end));
     setup_.stream.delivery.on_received(*incarnation_, message);
+    setup_.findings.require(
+        !facts().ends[kReceiver].saves_cursor || message.end.messages > setup_.saved_cursor.messages,
+        incarnation_->label, "a message comes again only if its effect was lost too");
     setup_.on_milestone();
     if (posted_.empty()) return;
     setup_.findings.require(message.payload.bytes.empty() || message.payload.bytes.data() == posted_.front().get(),

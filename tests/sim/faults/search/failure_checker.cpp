@@ -42,6 +42,7 @@ void FailureChecker::on_finished(const Incarnation& end, const Cursor& queued) {
 void FailureChecker::on_failed(const Incarnation& end, const Error& error) {
   const std::string_view cause = to_string(error.code());
   findings_.reach(fmt::format("{} failed: {}", end.role == kSender ? "sender" : "receiver", cause));
+  if (says(error, "neither end has a record") && stream_.ends[kReceiver].lost_state()) return;
   if (gave_up_a_flush(stream_, error) || really_happened(end, error.code())) return;
   findings_.require(error.code() == ErrorCode::fenced && has_grounds_for_doubt(end, error), end.label,
                     fmt::format("a failure has a cause that really happened, unlike {} ({})", cause, error.what()));

@@ -44,6 +44,7 @@ class Node {
   /// These three kill the process first.
   void wipe();
   void roll_back();
+  void roll_back(bool with_application_state) { restore(backup_, with_application_state); }
   void damage_state();
 
   void take_backup() { backup_ = image_of(present()); }

@@ -87,6 +87,7 @@ struct StreamCase {
   std::string name;
   bool durable = false;
   bool varies_boundaries = false;  ///< Each sender chooses its own message boundaries.
+  bool states_source_version = false;
   std::array<EndCase, 2> ends;
   /// The last is the present one. Each sender of an ephemeral stream has its own.
   std::deque<Source> sources;

@@ -39,6 +39,7 @@ class Trial {
     const Duration recovery = 3 * long_timeout();
     for (Node& node : nodes_) during_faults(random_.up_to(50ms), [&node] { node.start(); });
     for (uint64_t left = random_.below(10); left > 0; --left) inject_after(random_.up_to(fault_phase_), any_node());
+    if (restores_job_) restore_job(random_.branch("restore"));
     run_for(fault_phase_);
 
     world_.findings.trace("the faults end");
@@ -119,6 +120,7 @@ class Trial {
       set_timeout(end, random_.chance(0.8));
     }
     plan.varies_boundaries = plan.repairable() && random_.chance(0.5);
+    plan.states_source_version = plan.durable && random_.branch("version", world_.streams.size()).chance(0.4);
     if (plan.durable) plan.sources.emplace_back(random_);
     world_.findings.trace("{}: node {} to {}, durable {}, seekable {} {}, saves cursor {} {}, varies boundaries {}",
                           plan.name, sender.node, receiver.node, plan.durable, sender.seekable, receiver.seekable,
@@ -235,9 +237,21 @@ class Trial {
     });
   }
 
+  /// All state folders go back to one moment. The applications' own states either go back with them, or stay.
+  void restore_job(Random random) {
+    const Duration backed_up = random.up_to(std::min<Duration>(fault_phase_ / 2, 300ms));
+    during_faults(backed_up, [this] { std::ranges::for_each(nodes_, &Node::take_backup); });
+    during_faults(backed_up + random.up_to(fault_phase_ / 2), [this, with_effects = random.chance(0.5)] {
+      world_.findings.trace("the job is restored");
+      world_.findings.reach(with_effects ? "job restored with its effects" : "job restored without its effects");
+      for (CheckedStream& stream : world_.streams) stream.facts.disturbed = true;
+      for (Node& node : nodes_) node.roll_back(with_effects), restart_later(node);
+    });
+  }
+
   /// For a while, the node's address leads to another worker, whose streams have the same names.
   void lend_address(Node& node) {
-    if (!std::ranges::all_of(world_.streams, Stranger::can_be_told_apart) ||
+    if (!std::ranges::all_of(world_.streams, Stranger::can_be_told_apart) || restores_job_ ||
         std::ranges::any_of(faults_, &Fault::loses_state))
       return;
     if (!stranger_) stranger_.emplace(world_, random_.branch("stranger"));
@@ -266,6 +280,7 @@ class Trial {
 
   Random random_;
   Duration fault_phase_;
+  const bool restores_job_ = random_.branch("job").chance(0.1);
   World world_;
   std::deque<Node> nodes_;
   std::optional<Stranger> stranger_;
