@@ -45,7 +45,7 @@ void BulkRunner::start(const BulkPlan& plan, ReduceKernel kernel, const Topology
   kernel_ = kernel;
   budget_ = plan.budget;
   is_on_one_host_ = topology.host_count() == 1;
-  may_receive_ = false;
+  may_receive_ = has_written_ = false;
   progress_.assign(steps_.size(), {});
   dependents_.clear();
   links_.clear();
@@ -137,6 +137,7 @@ void BulkRunner::release(int step) {
 void BulkRunner::finish(int step) {
   progress_[step].is_done = true;
   --unfinished_;
+  has_written_ |= !steps_[step].to.empty() && (steps_[step].kind == Kind::receive || !steps_[step].needs.empty());
   for (const int needed : steps_[step].needs) {
     if (--progress_[needed].readers == 0) progress_[needed].buffer.reset();
   }
@@ -267,6 +268,12 @@ void BulkRunner::work(int number) const {
     to = to.subspan(size);
     offset += size;
   }
+}
+
+bool BulkRunner::relocate_buffers(const Relocation& relocation) {
+  const bool has_moved_bytes = channels_.relocate_buffers(relocation);
+  has_written_ |= has_moved_bytes;
+  return has_moved_bytes;
 }
 
 void BulkRunner::stop() {

@@ -38,6 +38,12 @@ class BulkRunner {
   /// Whether no buffer is in use any more, too.
   bool is_done() const { return unfinished_ == 0; }
 
+  bool has_tasks() const { return !tasks_.empty(); }
+  /// Whether some of what peers send, but not all, has reached the caller's memory.
+  bool has_part_of_result() const { return has_written_ && !has_result(); }
+  /// As Channels::relocate_buffers().
+  bool relocate_buffers(const Relocation& relocation);
+
   /// Stops for good. No buffer is touched after this.
   void stop();
 
@@ -100,6 +106,7 @@ class BulkRunner {
   ReduceKernel kernel_ = nullptr;
   bool is_on_one_host_ = false;
   bool may_receive_ = false;
+  bool has_written_ = false;
   std::vector<Progress> progress_;  // By step.
   std::vector<Dependent> dependents_;
   size_t unfinished_ = 0;

@@ -32,6 +32,12 @@ void CallOrder::stop() {
   submit_ready();
 }
 
+void CallOrder::relocate(const Relocation& relocation) {
+  for (Entry& entry : entries_) {
+    if (entry.call) entry.call->plan.relocate(relocation);
+  }
+}
+
 const Completion* CallOrder::first_held() const {
   const auto held = std::ranges::find_if(entries_, [](const Entry& entry) { return entry.call.has_value(); });
   return held == entries_.end() ? nullptr : &held->call->completion;

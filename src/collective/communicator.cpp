@@ -89,6 +89,12 @@ bool Communicator::withdraw(uint64_t id) {
   return is_withdrawn;
 }
 
+bool Communicator::relocate(const Relocation& relocation) {
+  if (!is_held_up() || !scheduler_.relocate(relocation)) return false;
+  order_.relocate(relocation);
+  return true;
+}
+
 void Communicator::abort(std::string_view reason) {
   meter_.on_abort();
   succession_.stop_awaiting_newcomers();

@@ -91,6 +91,7 @@ void Scheduler::on_bulk_change(size_t size_class) {
   guarded([&] {
     const auto& [runner, owner] = size_classes_[size_class];
     if (owner == nullptr) return;
+    last_bulk_change_ = transport_.awake();
     runner->advance();
     if (owner->state == Collective::State::closing ? runner->is_done() : runner->has_result()) advance();
   });
@@ -291,6 +292,44 @@ std::vector<uint64_t> Scheduler::closing_ids() const {
     ids.push_back(collective.completion.id);
   }
   return ids;
+}
+
+// A sum writes only final results, so one that has begun to has had every rank's call. Other collectives take the
+// blocks of early ranks. They count as held up only if a rank has said that it is late since the last of those came.
+bool Scheduler::is_held_up() {
+  if (active_.empty()) return false;
+  const Collective& oldest = active_.front();
+  bool has_part = false;
+  for (const auto& [runner, owner] : size_classes_) {
+    if (owner == nullptr) continue;
+    if (runner->has_tasks() || (runner->has_part_of_result() && owner->plan.kernel != nullptr)) return false;
+    has_part |= runner->has_part_of_result();
+  }
+  if (!has_part && !oldest.eager.is_verified()) return true;
+  membership_.inquire(oldest.sequence);
+  Inquiry& answers = membership_.inquiry();
+  if (has_part) return !answers.late_ranks(oldest.sequence, last_bulk_change_).empty();
+  return !answers.late_ranks(oldest.sequence).empty() || !answers.silent_ranks().empty();
+}
+
+// Other threads may fill posted buffers during the copy. Those then go back to their old places.
+bool Scheduler::relocate(const Relocation& relocation) {
+  relocation.copy();
+  bool is_arriving = false;
+  for (const SizeClass& size_class : size_classes_) is_arriving |= size_class.runner->relocate_buffers(relocation);
+  if (is_arriving) {
+    for (const SizeClass& size_class : size_classes_) size_class.runner->relocate_buffers(relocation.reversed());
+    last_bulk_change_ = transport_.awake();
+    return false;
+  }
+  for (const SizeClass& size_class : size_classes_) size_class.runner->channels().relocate_messages(relocation);
+  for (Collectives* collectives : {&active_, &queued_}) {
+    for (Collective& collective : *collectives) {
+      collective.plan.relocate(relocation);
+      collective.cached_footprint.reset();
+    }
+  }
+  return true;
 }
 
 void Scheduler::release_stalled_peers() {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/relocation.h"
 #include "dealing/dealer.h"
 #include "membership/roster.h"
 #include "peers/deadline_timer.h"
@@ -47,6 +48,9 @@ class Channels {
   /// Acknowledges all that has been received from the peer. On urgent streams, that waits for up to a millisecond to
   /// share a packet, unless the peer waits for it.
   void commit(int peer, bool is_awaited = false);
+  /// These two are Relocatable::relocate(), for all the streams.
+  void relocate_messages(const Relocation& relocation);
+  bool relocate_buffers(const Relocation& relocation);
   /// Call it more than once a second while a message is overdue, in case a firewall has forgotten the idle peer.
   void remind(int peer);
 

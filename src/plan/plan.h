@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/relocation.h"
 #include "plan/bulk_plan.h"
 #include "plan/signature.h"
 
@@ -79,6 +80,22 @@ struct Plan {
       for (const BulkStep& step : part.steps) {
         if (step.kind == BulkStep::Kind::send) action(Step{Step::Kind::send, step.peer, step.size});
         if (step.kind == BulkStep::Kind::receive) action(Step{Step::Kind::receive, step.peer, step.size});
+      }
+    }
+  }
+
+  void relocate(const Relocation& relocation) {
+    for (Input& input : inputs) input = relocation(input);
+    for (Output& output : outputs) output = relocation(output);
+    for (Step& step : eager) {
+      step.from = relocation(step.from);
+      step.to = relocation(step.to);
+      step.left = relocation(step.left);
+    }
+    for (BulkPlan& part : bulk) {
+      for (BulkStep& step : part.steps) {
+        for (Piece& piece : step.from) piece.memory = relocation(piece.memory);
+        for (Piece& piece : step.to) piece.memory = relocation(piece.memory);
       }
     }
   }

@@ -12,7 +12,7 @@ class StreamFlow;
 
 /// The sending end of a stream. It attaches to each new session of its flow. Before it sends or acknowledges anything
 /// there, it verifies by digest that its bytes continue the ones that the receiver has.
-class Outbox final : public SendStream, public StreamEnd {
+class Outbox final : public SendStream, public StreamEnd, public Relocatable {
  public:
   Outbox(Context& context, StreamFlow& flow, std::string name, const SenderOptions& options);
   ~Outbox() override;
@@ -28,6 +28,7 @@ class Outbox final : public SendStream, public StreamEnd {
   void send(Payload message) override { enqueue(std::move(message), false); }
   void set_split(FlowSplit split) override;
   void finish() override;
+  bool relocate(const Relocation& relocation) override { return queue_.relocate(relocation), false; }
   Cursor queued() const override;
   uint64_t handed_over() const override;
   uint64_t released() const override { return queue_.base().messages; }

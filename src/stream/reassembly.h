@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/range_set.h"
+#include "base/relocation.h"
 #include "base/ring.h"
 #include "context/pins.h"
 #include "durable/digest_parts.h"
@@ -55,6 +56,8 @@ class Reassembly {
   void forget_unreceived();
   void forget_incomplete();
   void withdraw();
+  /// As Relocatable::relocate().
+  bool relocate(const Relocation& relocation);
 
   /// A message that moves between the transport's memory and a posted buffer may take seconds to copy. Each of these
   /// copies one slice and returns whether more is left, so that the caller can serve the network in between. The first

@@ -72,8 +72,8 @@ def _seen_done(origin: _Origin) -> _Origin:
 
 
 def _note_demand(origin: _Origin | None) -> None:
-    """During a signal handler, a receive's future completes only if something needs it."""
-    if origin and origin.sources and not origin.needs_only_collectives:
+    """During a signal handler, a future completes only if something needs it."""
+    if origin and origin.sources:
         extension.load().note_demand(origin.sources)
 
 

@@ -1,4 +1,4 @@
-"""Holds the program's signal handlers back while they could see half a result, or would run in the middle of a call.
+"""Keeps the program's signal handlers from running in the middle of a call, and from seeing a call's tensors change.
 
 Python runs a handler between any two instructions, so each is wrapped in a function that asks the backend first.
 Ctrl-C with Python's default handler is never held.
@@ -13,7 +13,6 @@ import ctypes
 import dataclasses
 import functools
 import inspect
-import logging
 import os
 import signal
 import sys
@@ -26,9 +25,7 @@ from typing import Any
 
 from . import extension, interrupts
 
-_STEP = 0.1  # Seconds between two looks at the progress.
-_MAX_STALL = 5.0  # After that the handler runs, since the other ranks may be waiting for this one to go on.
-_MIN_PROGRESS = 1 << 16  # Bytes. Fewer may be another thread's small messages.
+_STEP = 0.05  # Seconds between two looks for a second Ctrl-C.
 _ROOM_FOR_SIGACTION = 512
 
 
@@ -40,7 +37,6 @@ class _Held:
     holds: int = 0
     thread: int | None = threading.main_thread().ident  # The one that holds them.
     first_ctrl_c: float = 0.0
-    stalled_call: int = 0  # The number of the last one that a handler has stopped waiting for.
 
 
 _held = _Held()
@@ -85,17 +81,22 @@ def _release() -> None:
     """The program stands still meanwhile, so that the handlers keep their place among its calls."""
     if not _held.handlers or _held.holds:
         return
-    native = extension.load()
-    earlier_detours = native.detours_so_far()
+    tensors = None
     try:
         try:
             _held.holds += 1
-            _await_collectives()
+            _secure(tensors := extension.load().Hold())
         finally:
             _held.holds -= 1
             _run_handlers()
     finally:
-        native.end_detours_after(earlier_detours)
+        if tensors is not None:
+            tensors.end()
+
+
+def _secure(tensors: Any) -> None:
+    while not tensors.is_ready_within(_STEP):
+        pass
 
 
 def _run_handlers() -> None:
@@ -106,24 +107,6 @@ def _run_handlers() -> None:
         due, _held.handlers = _held.handlers, {}
         for handler in reversed(due.values()):
             handlers.callback(handler)
-
-
-def _await_collectives() -> None:
-    """It also begins the detours of posted receives, which the caller must end."""
-    native, stall = extension.load(), 0.0
-    patience = _MAX_STALL + native.length_of_recent_wait()  # A rank that was late may be as late again.
-    if not (lent := native.await_lent_tensors(_held.stalled_call, _STEP)):
-        return
-    moved, may_move = native.bytes_moved(), lent.max_traffic  # Any more is another thread's.
-    while stall < patience:
-        if not (lent := native.await_lent_tensors(_held.stalled_call, _STEP)):
-            return
-        stall += _STEP
-        if may_move > 0 and (progress := native.bytes_moved() - moved) >= _MIN_PROGRESS:
-            stall, moved, may_move = 0.0, moved + progress, may_move - progress
-    _held.stalled_call = lent.last_call
-    text = "taketurns: a signal handler runs beside a collective that has stalled; its tensors may change"
-    logging.getLogger(__package__).warning(text)
 
 
 def _only_watches_workers(handler: Any) -> bool:
@@ -151,7 +134,7 @@ def _wrap_later_handlers() -> None:
     functions.getsignal = lambda number: _unwrapped(_signal.getsignal(number))
     os.register_at_fork(after_in_child=_start_afresh)
     loop: Any = asyncio.SelectorEventLoop
-    loop._handle_signal = _awaiting_collectives_first(loop._handle_signal)
+    loop._handle_signal = _holding_tensors(loop._handle_signal)
 
 
 def _start_afresh() -> None:
@@ -160,14 +143,20 @@ def _start_afresh() -> None:
     vars(_held).update(vars(_Held(holds=holds, thread=threading.get_ident())))
 
 
-def _awaiting_collectives_first(original: Callable[[Any, int], None]) -> Callable[[Any, int], None]:
+def _holding_tensors(original: Callable[[Any, int], None]) -> Callable[[Any, int], None]:
     """An event loop runs its handlers long after the signal, when its tasks may have begun further collectives."""
 
     def handle_signal(loop: Any, number: int) -> None:
+        holds: list[Any] = []
+
+        def begin() -> None:
+            holds.append(extension.load().Hold())
+            _secure(holds[0])
+
         if number in loop._signal_handlers:
-            loop.call_soon(_await_collectives)
+            loop.call_soon(begin)
         original(loop, number)
-        loop.call_soon(extension.load().end_detours_after, extension.load().detours_so_far())
+        loop.call_soon(lambda: holds and holds.pop().end())
 
     return handle_signal
 

@@ -34,6 +34,19 @@ def test_ctrl_c_ends_a_blocked_call(call):
     assert result.stderr.endswith("KeyboardInterrupt\n")
 
 
+def test_a_wait_for_a_message_asks_for_no_threads_frames():
+    """Python 3.11 can deadlock if it collects garbage meanwhile."""
+    script = """
+import sys
+other = taketurns.Group(ranks[1], 1, [rank.address for rank in ranks])
+sys.addaudithook(lambda event, _: event.startswith("sys._current_") and print(event))
+threading.Timer(1.5, other.send, [b"late", 0]).start()
+group.receive(message := bytearray(4), 1)
+print(message.decode())
+"""
+    assert run("-c", SETUP + script).stdout == "late\n"
+
+
 def test_a_signal_handler_that_returns_leaves_the_call_waiting():
     script = """
 sender = taketurns.Endpoint(key, "127.0.0.1:0").open_sender(endpoint.address, "data")

@@ -1,4 +1,4 @@
-"""A handler waits for the main thread's asynchronous collectives, but never for ever."""
+"""When handlers run, and what they see of posted receives. For collectives, see test_held_collectives.py."""
 
 import asyncio
 import itertools
@@ -14,89 +14,9 @@ import ranks
 import torch
 import torch.distributed as dist
 from ranks import hear, tell
-from taketurns_torch import elastic, held_signals
+from taketurns_torch import elastic
 from test_interrupts import once_blocked, start
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
-
-
-def signal_beside_a_late_rank():
-    """Rank 1 joins the sum well after rank 0 has had its signal."""
-    held_signals._MAX_STALL = ranks.PATIENCE
-    seen, has_run = [], threading.Event()
-
-    def save(*_):
-        seen.extend(weights.unique().tolist())
-        dist.all_reduce(own := torch.tensor([10.0]))
-        seen.append(own.item())
-        has_run.set()
-
-    signal.signal(signal.SIGUSR1, save)  # Before the backend has loaded.
-    rank, _ = start()
-    assert signal.getsignal(signal.SIGUSR1) is save
-    if rank == 1:
-        hear("signalled")
-        time.sleep(2)
-    work = dist.all_reduce(weights := torch.ones(1000), async_op=True)
-    if rank == 0:
-        tell("signalled")
-        signal.raise_signal(signal.SIGUSR1)
-        assert has_run.is_set()  # It keeps its place in the program.
-    else:
-        work.wait()
-        save()
-    dist.all_reduce(later := torch.ones(1))
-    assert seen == [2, 20] and later == 2
-
-
-def test_a_handler_runs_after_an_unfinished_sum_and_before_the_next():
-    ranks.run(signal_beside_a_late_rank, 2)
-
-
-def poll_a_long_sum():
-    held_signals._MAX_STALL = 2.0
-    start()
-    weights, seen = torch.ones(4_000_000), []
-    signal.signal(signal.SIGUSR1, lambda *_: seen.append((weights.min(), weights.max())))
-    dist.barrier()
-    dist.all_reduce(weights, async_op=True)
-    signal.raise_signal(signal.SIGUSR1)
-    while not seen:
-        time.sleep(0.01)
-    assert seen == [(2, 2)]
-
-
-def test_a_handler_waits_for_as_long_as_data_moves():
-    ranks.run(poll_a_long_sum, 2, TAKETURNS_NIC_RATE="25Mbit", TAKETURNS_SHARED_MEMORY="0")
-
-
-def wait_for_the_handler(checks_the_tensor):
-    rank, _ = start()
-    weights = torch.ones(1000)
-
-    def save(*_):
-        first = weights[0].item()
-        tell("running")
-        if checks_the_tensor:
-            hear("summed")
-            time.sleep(1)
-            assert weights[-1] == first
-
-    signal.signal(signal.SIGUSR1, save)
-    if rank == 0:
-        work = dist.all_reduce(weights, async_op=True)
-        signal.raise_signal(signal.SIGUSR1)
-    hear("running")
-    work.wait() if rank == 0 else dist.all_reduce(weights)
-    tell("summed")
-
-
-def test_a_handler_runs_although_a_sum_waits_for_it():
-    assert "beside a collective that has stalled" in ranks.run(wait_for_the_handler, 2, False)[0]
-
-
-@pytest.mark.xfail(strict=True, reason="a known issue")
-def test_a_stalled_sum_leaves_its_tensor_alone_during_a_handler():
-    ranks.run(wait_for_the_handler, 2, True)
 
 
 def receive_during_a_handler(then):
@@ -210,6 +130,25 @@ def test_a_message_that_came_before_a_handler_is_not_written_during_it():
     ranks.run(receive_a_column_just_before_a_handler, 2)
 
 
+def receive_for_a_callback_during_a_handler():
+    rank, _ = start()
+    if rank == 1:
+        hear("running")
+        dist.send(torch.ones(1), 0)
+        return tell("sent")
+    request, seen = torch.zeros(1), []
+    answer = dist.irecv(request, 1).get_future().then(lambda _: request.item())
+    signal.signal(
+        signal.SIGUSR1, lambda *_: (tell("running"), hear("sent"), time.sleep(0.2), seen.append(request.item()))
+    )
+    signal.raise_signal(signal.SIGUSR1)
+    assert seen == [0] and answer.wait() == 1
+
+
+def test_a_receives_callback_follows_a_handler_that_waits_for_no_call():
+    ranks.run(receive_for_a_callback_during_a_handler, 2)
+
+
 def answer_a_request_during_a_handler():
     rank, _ = start()
     signal.alarm(120)
@@ -230,7 +169,6 @@ def test_a_receives_callback_runs_during_a_handler_that_needs_it():
 
 def receive_in_order_across_handlers(asks_within):
     """Rank 1's messages come before, in and after handlers. The first two of each three go to one tensor."""
-    held_signals._MAX_STALL = ranks.PATIENCE
     rank, _ = start()
     if rank == 1:
         for step in range(100):
@@ -313,52 +251,7 @@ def test_a_child_that_another_thread_forks_during_a_call_runs_its_handlers():
     ranks.run(fork_from_a_thread_during_a_hold, 2)
 
 
-def signal_an_event_loop():
-    held_signals._MAX_STALL = ranks.PATIENCE
-    rank, _ = start()
-    weights = torch.ones(1)
-
-    async def main():
-        loop = asyncio.get_running_loop()
-        seen = loop.create_future()
-        loop.add_signal_handler(signal.SIGUSR1, lambda: seen.set_result(weights.item()))
-        signal.raise_signal(signal.SIGUSR1)
-        dist.all_reduce(weights, async_op=True)
-        tell("called")
-        assert await seen == 2
-
-    if rank == 1:
-        hear("called")
-        time.sleep(1)
-    asyncio.run(main())
-
-
-def test_an_event_loops_handler_waits_for_a_sum_that_began_after_the_signal():
-    ranks.run(signal_an_event_loop, 2)
-
-
-def signal_beside_a_callbacks_sum():
-    held_signals._MAX_STALL = ranks.PATIENCE
-    rank, _ = start()
-    weights, seen, ready = torch.ones(1), [], torch.futures.Future()
-    signal.signal(signal.SIGUSR1, lambda *_: seen.append(weights.item()))
-    if rank == 1:
-        hear("begun")
-        time.sleep(1)
-    begun = ready.then(lambda _: dist.all_reduce(weights, async_op=True))
-    threading.Thread(target=ready.set_result, args=[None]).start()
-    begun.wait()
-    tell("begun")
-    signal.raise_signal(signal.SIGUSR1)
-    assert seen == [2]
-
-
-def test_a_handler_waits_for_a_sum_that_a_callback_has_begun():
-    ranks.run(signal_beside_a_callbacks_sum, 2)
-
-
 def load_beside_a_sum():
-    held_signals._MAX_STALL = ranks.PATIENCE
     rank, _ = start()
     if rank == 1:
         dist.recv(torch.ones(1), 0)

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <chrono>
 #include <string_view>
+#include <vector>
 
 namespace taketurns::python {
 
@@ -22,16 +23,25 @@ inline bool never_communicates(const pybind11::object& thread) {
   return known.contains(name) || std::string_view(Py_TYPE(thread.ptr())->tp_name) == "TMonitor";
 }
 
-/// Those that are in Python code, and may communicate. It needs the GIL, and runs no signal handler.
+/// The ids of the threads that have a state in this interpreter. A new one's may still be zero.
+inline std::vector<unsigned long> thread_ids() {
+  std::vector<unsigned long> ids;
+  for (auto* state = PyInterpreterState_ThreadHead(PyInterpreterState_Get()); state; state = PyThreadState_Next(state))
+    ids.push_back(state->thread_id);
+  return ids;
+}
+
+/// Those that Python knows of, and that may communicate. It needs the GIL, and runs no signal handler. It must not ask
+/// for their frames: Python 3.11 may collect garbage while it makes those, and then deadlocks.
 inline OtherThreads other_threads() {
   namespace py = pybind11;
   const auto modules = py::reinterpret_borrow<py::dict>(PyImport_GetModuleDict());
-  if (!modules.contains("threading") || !modules.contains("sys")) return OtherThreads::some;
+  if (!modules.contains("threading")) return OtherThreads::some;
   const py::object known = py::getattr(modules["threading"], "_active", py::dict());
   OtherThreads found = OtherThreads::none;
-  for (const py::handle id : modules["sys"].attr("_current_frames")()) {
+  for (const unsigned long id : thread_ids()) {
     const py::object thread = known.attr("get")(id);
-    if (never_communicates(thread) || id.cast<uint64_t>() == PyThread_get_thread_ident()) continue;
+    if (never_communicates(thread) || id == PyThread_get_thread_ident()) continue;
     const bool is_daemon = py::getattr(thread, "_daemonic", py::none()).is(py::bool_(true));
     found = std::max(found, is_daemon ? OtherThreads::only_daemons : OtherThreads::some);
   }

@@ -171,7 +171,6 @@ bool Buffers::is_usable_in_place(const at::Tensor& tensor) const {
 
 const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor staging) {
   has_staging_ |= staging.defined();
-  bytes_ += static_cast<int64_t>((staging.defined() ? staging : tensor).nbytes());
   uses_.push_back({tensor, std::move(staging), Footprint(tensor), access, divisor_});
   return uses_.back().staging.defined() ? uses_.back().staging : tensor;
 }
@@ -236,37 +235,37 @@ std::vector<Input> Buffers::read(const Tensors& tensors) {
   return blocks;
 }
 
+Input Buffers::copy_of(const at::Tensor& tensor) {
+  check_supported(tensor);
+  return bytes_of(use(tensor, Access::read, staging_for(tensor, tensor.sizes())));
+}
+
 void Buffers::derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute) {
   // The tensor's current entries are replaced outside the group's order, so they are treated as staged.
   has_staging_ = true;
   for (const at::Tensor& part : {tensor._indices(), tensor._values()})
     uses_.push_back({part, part, Footprint(part), Access::replace});
+  // It stands for the tensor itself, which may have no entries.
+  uses_.push_back({tensor, tensor, Footprint(std::as_bytes(std::span(tensor.unsafeGetTensorImpl(), 1))),
+                   Access::replace, std::nullopt, c10::Storage()});
   results_ = {tensor};
   compute_result_ = std::move(compute);
 }
 
-bool Buffers::must_follow(const Buffers& earlier) const {
-  if (compute_result_ && earlier.compute_result_ && results_[0].is_same(earlier.results_[0])) return true;
-  if (!has_staging_ && !earlier.has_staging_) return false;
-  for (const Use& before : earlier.uses_) {
-    if (before.access == Access::read && before.staging.defined()) continue;  // It has been copied already.
-    for (const Use& now : uses_) {
-      const bool is_unordered = before.staging.defined() || now.staging.defined();
-      const bool is_written = before.access != Access::read || now.access != Access::read;
-      if (is_unordered && is_written && before.footprint.may_overlap(now.footprint)) return true;
-    }
+std::vector<Output> Buffers::stretches_in_place(bool is_written) const {
+  std::vector<std::pair<int64_t, int64_t>> extents;
+  for (const Use& use : uses_) {
+    if (!use.is_staged() && use.is_written() == is_written && use.footprint.end() > use.footprint.start())
+      extents.emplace_back(use.footprint.start(), use.footprint.end());
   }
-  return false;
-}
-
-bool Buffers::may_overlap(const Footprint& footprint) const {
-  return std::ranges::any_of(uses_, [&](const Use& use) { return use.footprint.may_overlap(footprint); });
-}
-
-Output Buffers::target_in_place() const {
-  if (targets_.empty()) return {};
-  const auto [start, end] = *targets_.begin();
-  return {const_cast<std::byte*>(start), const_cast<std::byte*>(end)};
+  std::ranges::sort(extents);
+  std::vector<Output> stretches;
+  for (size_t next = 0; next < extents.size();) {
+    auto [start, end] = extents[next];
+    for (; next < extents.size() && extents[next].first <= end; ++next) end = std::max(end, extents[next].second);
+    stretches.emplace_back(reinterpret_cast<std::byte*>(start), end - start);  // NOLINT(performance-no-int-to-ptr)
+  }
+  return stretches;
 }
 
 void Buffers::copy_in() const {
@@ -280,7 +279,9 @@ void Buffers::copy_in() const {
 std::vector<c10::Storage> Buffers::take_storages() const {
   std::vector<c10::Storage> storages;
   storages.reserve(uses_.size());
-  for (const Use& use : uses_) storages.push_back(std::move(use.storage));
+  for (const Use& use : uses_) {
+    if (use.storage) storages.push_back(std::move(use.storage));
+  }
   std::ranges::sort(storages, {}, &c10::Storage::unsafeGetStorageImpl);
   storages.erase(std::ranges::unique(storages, {}, &c10::Storage::unsafeGetStorageImpl).begin(), storages.end());
   return storages;

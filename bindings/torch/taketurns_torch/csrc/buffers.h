@@ -20,6 +20,20 @@ using Tensors = std::vector<at::Tensor>;
 /// c10::Error for a tensor that is not supported.
 class Buffers {
  public:
+  enum class Access : uint8_t { read, write, update, replace };
+  /// One of the caller's tensors.
+  struct Use {
+    bool is_staged() const { return staging.defined(); }
+    bool is_written() const { return access != Access::read; }
+
+    at::Tensor tensor;
+    at::Tensor staging;  // This is undefined if the tensor is used in place.
+    Footprint footprint;
+    Access access;
+    std::optional<int> divisor{};
+    mutable c10::Storage storage = tensor.storage();  // The program may give the tensor other data meanwhile.
+  };
+
   /// What a Group is to compute.
   struct Arithmetic {
     DataType type;
@@ -43,33 +57,27 @@ class Buffers {
   /// Call these after the others. An input that overlaps an output is copied, unless its byte `offset` is `in_place`.
   Input read(const at::Tensor& tensor, const std::byte* in_place = nullptr, size_t offset = 0);
   std::vector<Input> read(const Tensors& tensors);
+  /// For an input that the Group is given only later, and that therefore cannot take a detour.
+  Input copy_of(const at::Tensor& tensor);
 
   /// Makes the sparse `tensor` the only result, which write_back() fills with what `compute` makes of the outputs.
   void derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute);
 
-  /// Whether these buffers share memory with `earlier` in a way that the Group does not order: one of the two writes
-  /// it, and one reaches it through a staging tensor.
-  bool must_follow(const Buffers& earlier) const;
-  bool may_overlap(const Footprint& footprint) const;
-  /// These two are for a call with one output. The first is empty if that is staged.
-  Output target_in_place() const;
-  const Footprint& first_footprint() const { return uses_.front().footprint; }
+  const std::vector<Use>& uses() const { return uses_; }
+  /// The caller's memory that the Group writes, or else only reads. Tensors that touch make one stretch.
+  std::vector<Output> stretches_in_place(bool is_written) const;
   /// Fills the staging tensors from the caller's tensors.
   void copy_in() const;
   /// Moves the results from the copies to the caller's tensors.
   void write_back() const;
   /// Gives up the memory that the tensors had at the call. Call it once at most, after the call has ended.
   std::vector<c10::Storage> take_storages() const;
-  bool is_empty() const { return uses_.empty(); }
-  int64_t bytes() const { return bytes_; }
   bool has_staging() const { return has_staging_; }
   bool derives_result() const { return compute_result_ != nullptr; }
   bool has_results_to_write() const { return has_staging_ || compute_result_; }
   const Tensors& results() const { return results_; }
 
  private:
-  enum class Access : uint8_t { read, write, update, replace };
-
   bool is_usable_in_place(const at::Tensor& tensor) const;
   at::DimVector staged_sizes(const at::Tensor& tensor, at::IntArrayRef sizes) const;
   at::Tensor staging_for(const at::Tensor& tensor, at::IntArrayRef sizes) const;
@@ -77,20 +85,9 @@ class Buffers {
   /// Returns the tensor whose memory the group is to use.
   const at::Tensor& use(const at::Tensor& tensor, Access access, at::Tensor staging = {});
 
-  /// One of the caller's tensors.
-  struct Use {
-    at::Tensor tensor;
-    at::Tensor staging;  // This is undefined if the tensor is used in place.
-    Footprint footprint;
-    Access access;
-    std::optional<int> divisor{};
-    mutable c10::Storage storage = tensor.storage();  // The program may give the tensor other data meanwhile.
-  };
-
   Tensors results_;
   std::function<at::Tensor()> compute_result_;
   std::vector<Use> uses_;
-  int64_t bytes_ = 0;
   bool has_staging_ = false;
   std::optional<int> divisor_;                            // For an average of integers.
   std::map<const std::byte*, const std::byte*> targets_;  // Maps the start of each output to its end.

@@ -29,7 +29,7 @@ bool Footprint::is_interleaved_with(const Footprint& other) const {
 }
 
 bool Footprint::may_overlap(const Footprint& other) const {
-  if (std::max(start_, other.start_) >= std::min(start_ + width(0), other.start_ + other.width(0))) return false;
+  if (std::max(start_, other.start_) >= std::min(end(), other.end())) return false;
   return !is_interleaved_with(other) && !other.is_interleaved_with(*this);
 }
 

@@ -2,12 +2,19 @@
 
 #include <ATen/core/Tensor.h>
 
+#include <span>
+
 namespace taketurns::pytorch {
 
 /// The memory that holds a dense tensor's elements.
 class Footprint {
  public:
   explicit Footprint(const at::Tensor& tensor);
+  explicit Footprint(std::span<const std::byte> bytes)
+      : start_(reinterpret_cast<intptr_t>(bytes.data())), element_size_(std::ssize(bytes)) {}
+
+  int64_t start() const { return start_; }
+  int64_t end() const { return start_ + width(0); }
 
   /// False if the two lie apart, or are interleaved as the columns of a matrix are.
   bool may_overlap(const Footprint& other) const;

@@ -6,6 +6,7 @@
 #include <taketurns_python/daemons.h>
 
 #include "completer.h"
+#include "hold.h"
 #include "work.h"
 
 namespace taketurns::pytorch {
@@ -40,7 +41,8 @@ void await_together(const std::vector<Source>& sources) {
 
 void note_demand(const std::vector<Source>& sources) {
   for (const Source& source : sources) {
-    if (const std::shared_ptr<Task> task = source.task.lock()) task->note_demand();
+    if (const std::shared_ptr<Task> task = source.task.lock(); task && task->is_held() && task->has_ended())
+      task->note_demand();
   }
 }
 
@@ -49,6 +51,7 @@ void await_source(const Source& source) {
   const std::shared_ptr<Task> task = source.task.lock();
   if (!task || task->queue() == Completer::current_queue()) Completer::make_way();
   follow_interrupts();
+  if (!task && can_run_handlers()) Hold::on_wait(nullptr);
   if (task && !task->group().is_inherited()) {
     task->await_settled();
     task->note_wait();
@@ -104,7 +107,7 @@ void bind_futures(pybind11::module_& module) {
     return python::apply(function, arguments);
   });
   module.def("call_noting_sources", call_noting_sources);
-  module.def("note_demand", note_demand, WithoutGil());
+  module.def("note_demand", note_demand);
   module.def("wait_for_future", wait_for_future);
 }
 

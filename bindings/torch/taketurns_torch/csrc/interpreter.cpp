@@ -21,11 +21,6 @@ std::atomic<bool> is_interrupt_repeated = false;
 std::atomic<void (*)(int)> pythons_handler = nullptr;
 
 thread_local PyObject* before_collectives = nullptr;  // A thread ends without the GIL, so this has no destructor.
-/// The main thread's latest wait that has taken more than a slice.
-struct {
-  Duration length;
-  Time last_seen;
-} last_wait;
 
 void on_interrupt(int number) {
   pythons_handler.load()(number);
@@ -89,14 +84,8 @@ bool wait_interruptibly(const Awaited& awaited, Duration limit) {
   for (Duration left = limit;; left -= python::kSlice) {
     if (awaited(std::min<Duration>(left, python::kSlice))) return true;
     if (left <= python::kSlice) return false;
-    last_wait = {limit - left, std::chrono::steady_clock::now()};
     raise_ctrl_c();
   }
-}
-
-Duration length_of_recent_wait() {
-  const bool is_recent = std::chrono::steady_clock::now() - last_wait.last_seen < std::chrono::seconds(1);
-  return is_recent ? last_wait.length : Duration(0);
 }
 
 // Only some of PyTorch's calls, in some versions, tell the backend. So this reads the caller's frame.

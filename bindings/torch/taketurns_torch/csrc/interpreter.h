@@ -15,8 +15,6 @@ using Awaited = std::function<bool(Duration)>;
 
 /// Returns whether it happened within the limit. Ctrl-C throws python_error, and other signals stay pending.
 bool wait_interruptibly(const Awaited& awaited, Duration limit);
-/// How long the main thread was in such a wait, if that has only just ended.
-Duration length_of_recent_wait();
 
 using WithoutGil = pybind11::call_guard<pybind11::gil_scoped_release>;
 

@@ -37,7 +37,7 @@ bool drain(SharedGroup& group, std::optional<Time> end) {
     return (task->is_collective() || task->has_ended()) && !task->is_finished();
   };
   for (int generation = 0; generation < kMaxGenerations; ++generation) {
-    const SharedGroup::Tasks tasks = group.unfinished();
+    const Tasks tasks = group.unfinished();
     if (std::ranges::none_of(tasks, is_due)) return generation > 0;
     for (const auto& task : tasks) {
       if (is_due(task) && !task->await_finished(end ? time_until(*end) : kForever)) return false;

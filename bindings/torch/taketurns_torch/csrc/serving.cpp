@@ -5,7 +5,7 @@
 #include <list>
 #include <set>
 
-#include "receives.h"
+#include "task.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -18,12 +18,13 @@ constexpr int kLookoutsTag = INT_MIN + 1;
 /// The posted receives whose messages the program may answer while this thread waits.
 struct Listeners {
   explicit Listeners(const Groups& among) {
-    for (const auto& receive : posted_receives()) {
-      const auto group = std::ranges::find(among, &receive->group(), &std::shared_ptr<SharedGroup>::get);
-      const bool is_a_threads = receive->thread() != std::this_thread::get_id() && !receive->is_from_callback();
-      if (group == among.end() || !(is_a_threads || receive->has_future())) continue;
-      groups.insert(*group);
-      of_threads += is_a_threads ? 1 : 0;
+    for (const auto& group : among) {
+      for (const auto& receive : group->backlog().receives()) {
+        const bool is_a_threads = receive->thread() != std::this_thread::get_id() && !receive->is_from_callback();
+        if (receive->has_ended() || !(is_a_threads || receive->has_future())) continue;
+        groups.insert(group);
+        of_threads += is_a_threads ? 1 : 0;
+      }
     }
   }
 

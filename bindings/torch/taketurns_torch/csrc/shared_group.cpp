@@ -183,32 +183,12 @@ void SharedGroup::set_timeout(Duration timeout) {
   options_.timeout = timeout;
 }
 
-SharedGroup::Tasks SharedGroup::unfinished(uint64_t below_number) const {
-  Tasks alive;  // It outlives the lock, since freeing a tensor can need the GIL.
-  const std::lock_guard lock(tasks_mutex_);
-  for (auto entry = unfinished_.begin(); entry != unfinished_.end() && entry->first < below_number; ++entry) {
-    if (auto task = entry->second.lock()) alive.push_back(std::move(task));
-  }
-  return alive;
-}
-
 std::shared_ptr<Task> SharedGroup::task_with_due_callbacks(const std::vector<std::shared_ptr<SharedGroup>>& groups) {
   for (const auto& group : groups) {
-    for (const auto& task : group->unfinished()) {
-      if (task->has_future() && (task->is_collective() || task->has_ended()) && !task->is_finished()) return task;
-    }
+    if (auto task = group->backlog_->first_due([](Task& due) { return due.has_future() && !due.is_finished(); }))
+      return task;
   }
   return nullptr;
-}
-
-void SharedGroup::note_unfinished(Task& task) {
-  const std::lock_guard lock(tasks_mutex_);
-  unfinished_.emplace(task.number(), task.weak_from_this());
-}
-
-void SharedGroup::note_finished(const Task& task) {
-  const std::lock_guard lock(tasks_mutex_);
-  unfinished_.erase(task.number());
 }
 
 void SharedGroup::note_call(const std::optional<Operation>& last) {
@@ -269,14 +249,14 @@ bool SharedGroup::last_call_took_effect() const {
 
 void SharedGroup::note_replaced_data(Task& task) {
   const std::lock_guard lock(tasks_mutex_);
-  std::erase_if(with_replaced_data_, [](const auto& entry) { return entry.expired(); });
+  while (!with_replaced_data_.empty() && with_replaced_data_.front().expired()) with_replaced_data_.pop_front();
   with_replaced_data_.push_back(task.weak_from_this());
 }
 
 void SharedGroup::free_replaced_data() {
   if (Completer::is_own_thread() || is_inherited()) return;  // A finalizer must hold up no future.
   std::unique_lock lock(tasks_mutex_);
-  const std::vector<std::weak_ptr<Task>> tasks = std::exchange(with_replaced_data_, {});
+  const auto tasks = std::exchange(with_replaced_data_, {});
   lock.unlock();
   for (const auto& entry : tasks) {
     if (const std::shared_ptr<Task> task = entry.lock()) task->free_replaced_data();

@@ -11,7 +11,7 @@
 #include <mutex>
 #include <thread>
 
-#include "buffers.h"
+#include "backlog.h"
 #include "callback.h"
 #include "interpreter.h"
 
@@ -20,7 +20,6 @@ namespace taketurns::pytorch {
 /// One process group. Every call here is thread-safe.
 class SharedGroup {
  public:
-  using Tasks = std::vector<std::shared_ptr<Task>>;
   struct CallOptions {
     std::optional<Duration> timeout;  // In place of the group's.
     std::string label;                // See Group::set_label().
@@ -72,13 +71,10 @@ class SharedGroup {
   Duration timeout() const;
   void set_timeout(Duration timeout);
 
-  /// The tasks that later calls, and leaving, may have to wait for, in the order of their calls. A Group sees neither
-  /// futures' callbacks nor the copies to and from staging tensors.
-  Tasks unfinished(uint64_t below_number = UINT64_MAX) const;
+  Backlog& backlog() const { return *backlog_; }
+  Tasks unfinished() const { return backlog_->unfinished(); }
   /// One whose callbacks are running or bound to run, or else null.
   static std::shared_ptr<Task> task_with_due_callbacks(const std::vector<std::shared_ptr<SharedGroup>>& groups);
-  void note_unfinished(Task& task);
-  void note_finished(const Task& task);
   void note_replaced_data(Task& task);
   /// Call it wherever the program learns that a call has ended, and so all earlier ones. See
   /// Task::free_replaced_data().
@@ -126,6 +122,7 @@ class SharedGroup {
   const pid_t process_ = getpid();
   const std::array<char, 2> queue_names_{};
   const std::shared_ptr<Attachments> attachments_;
+  const std::shared_ptr<Backlog> backlog_ = std::make_shared<Backlog>();
   std::atomic<bool> is_for_finalizers_ = false;
 
   mutable std::recursive_mutex mutex_;  // An operation's callback may run at once, and make further calls.
@@ -135,8 +132,7 @@ class SharedGroup {
   LastCall last_call_;
 
   mutable std::mutex tasks_mutex_;
-  std::map<uint64_t, std::weak_ptr<Task>> unfinished_;
-  std::vector<std::weak_ptr<Task>> with_replaced_data_;
+  std::list<std::weak_ptr<Task>> with_replaced_data_;
   std::list<std::pair<Operation, Buffers>> in_doubt_;
 };
 

@@ -17,8 +17,8 @@ class SparseSum {
       : own_{own._nnz(), own.sparse_dim(), own.dim()},
         all_(ranks),
         type_(own.scalar_type()),
-        own_indices_(buffers.read(own._indices())),
-        own_values_(buffers.read(own._values())) {
+        own_indices_(buffers.copy_of(own._indices())),
+        own_values_(buffers.copy_of(own._values())) {
     TORCH_CHECK(own.dim() <= kMaxDimensions, "taketurns takes at most ", kMaxDimensions, " dimensions");
     std::ranges::copy(own.sizes(), own_.sizes.begin());
   }

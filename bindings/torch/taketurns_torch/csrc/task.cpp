@@ -7,16 +7,22 @@
 #include <thread>
 
 #include "completer.h"
-#include "receives.h"
+#include "detours.h"
+#include "hold.h"
 #include "sole_wait.h"
 
 namespace taketurns::pytorch {
 namespace {
 
 constexpr Duration kCycleCheck = std::chrono::milliseconds(100);
+constexpr Duration kHeldCheck = std::chrono::milliseconds(5);
 
 std::atomic<uint64_t> tasks_made = 0;
 thread_local const Task* completing = nullptr;  // This thread is running its callbacks.
+
+bool is_in_background_callback() {
+  return (Callback::current() != nullptr || completing != nullptr) && !can_run_handlers();
+}
 
 }  // namespace
 
@@ -29,6 +35,8 @@ Task::Task(Kind kind, Operations operations, Buffers buffers, std::shared_ptr<Sh
       buffers_(std::move(buffers)),
       group_(std::move(group)) {}
 
+uint64_t Task::last_number() { return tasks_made; }
+
 bool Task::await_end(Duration limit, Operation::Counted counted) {
   SoleWait sole(operation(), *group_);
   const auto ends_within = [&](Duration slice) {
@@ -36,7 +44,13 @@ bool Task::await_end(Duration limit, Operation::Counted counted) {
     if (limit == kForever && !is_collective()) sole.after_slice();
     return false;
   };
-  return has_ended() || group_->wait(ends_within, limit);
+  const Time start = std::chrono::steady_clock::now();
+  if (!is_in_background_callback()) Hold::on_wait(this);
+  if (!has_ended() && !group_->wait(ends_within, limit)) return false;
+  for (; holds_this_thread(); std::this_thread::sleep_for(kHeldCheck)) {
+    if (std::chrono::steady_clock::now() - start >= limit) return false;
+  }
+  return true;
 }
 
 void Task::note_wait() const {
@@ -95,7 +109,7 @@ bool Task::is_in_a_cycle() const {
 }
 
 bool Task::is_finished() {
-  if (!has_ended()) return false;
+  if (!has_ended() || holds_this_thread()) return false;
   advance();
   const std::lock_guard lock(mutex_);
   return is_finished_ || completing == this;
@@ -114,9 +128,9 @@ c10::intrusive_ptr<c10::ivalue::Future> Task::future() {
     failure_ ? future_->setError(failure_) : future_->markCompleted(c10::IValue(buffers_.results()));
     return future_;
   }
-  group_->note_unfinished(*this);
   lock.unlock();
-  after_end(queue(), &Task::complete_future);
+  group_->backlog().add_future(*this);
+  after_end({queue(), &Task::complete_future});
   return future_;
 }
 
@@ -129,46 +143,71 @@ bool Task::has_future() const {
 
 void Task::release() {
   std::unique_lock lock(mutex_);
-  if (is_finished_ || future_ || group_->is_inherited()) return;
+  if (is_finished_ || future_ || group_->is_inherited() || is_released_.exchange(true)) return;
   lock.unlock();
-  after_end(nullptr, &Task::advance);
+  after_end({nullptr, &Task::advance});
 }
 
-void Task::after_end(const void* queue, void (Task::*method)()) {
+void Task::after_end(Step step) {
   // The library's thread must give its reference away, since freeing a tensor can need the GIL.
-  operation().notify([queue, method, kept = std::make_shared<std::shared_ptr<Task>>(shared_from_this())] {
+  operation().notify([step, kept = std::make_shared<std::shared_ptr<Task>>(shared_from_this())] {
     if (interpreter_has_ended()) {
       std::ignore = new std::shared_ptr(std::move(*kept));
       return;
     }
-    Completer::run(queue, [queue, method, task = std::move(*kept)] {
+    Completer::run(step.queue, [step, task = std::move(*kept)] {
       while (!task->has_ended()) std::this_thread::yield();  // It counts as done once this notice has returned.
-      const auto resume = [queue, method, task] {
-        task->write_back();
-        task->after_end(queue, method);
-      };
-      if (!task->is_receive() || !put_off_during_detour(*task, resume)) (*task.*method)();
+      std::unique_lock lock(task->mutex_);
+      if (task->is_held_) return task->put_off_.push_back(step);
+      lock.unlock();
+      (*task.*step.method)();
     });
   });
 }
 
 void Task::settle() {
+  note_demand();
   if (is_collective()) {
-    for (const auto& earlier : group_->unfinished(number_)) {
-      if (earlier->has_ended()) earlier->write_back_after_detour();
+    for (const auto& earlier : group_->backlog().unsettled_before(number_)) {
+      if (earlier->has_ended() && !earlier->is_held()) earlier->write_back();
     }
   }
   write_back();
 }
 
-bool Task::write_back_after_detour() {
-  if (is_receive() && put_off_during_detour(*this, [task = shared_from_this()] { task->write_back(); })) return true;
-  write_back();
-  return false;
+bool Task::hold() {
+  const std::lock_guard lock(mutex_);
+  return !is_held_.exchange(true);
+}
+
+bool Task::holds_this_thread() {
+  return is_in_background_callback() && is_held() && !Hold::lets_callbacks_follow(*this);
+}
+
+void Task::let_go() {
+  std::unique_lock lock(mutex_);
+  is_held_ = false;
+  const std::vector<Step> steps = std::exchange(put_off_, {});
+  lock.unlock();
+  for (const Step& step : steps) after_end(step);
 }
 
 void Task::note_demand() {
-  if (is_receive() && !group_->is_inherited() && has_ended()) write_back();
+  if (!is_held() || group_->is_inherited()) return;
+  if (is_collective()) std::ranges::for_each(group_->backlog().unsettled_before(number_), &Task::let_go);
+  let_go();
+}
+
+void Task::note_python_callback() {
+  needs_python_ = true;
+  note_demand();
+}
+
+void Task::return_to_tensors() {
+  let_go();
+  if (is_receive()) end_detours_over(buffers_, number_);
+  end_detour(*this);
+  if (has_ended()) write_back();
 }
 
 void Task::check_success() const {
@@ -181,6 +220,7 @@ void Task::check_success() const {
 
 void Task::write_back() {
   if (is_receive()) end_detours_over(buffers_, number_);
+  end_detour(*this);
   std::call_once(written_back_, [this] {
     try {
       if (keeps_results_ && operation().error()) group_->note_doubt(operation(), buffers_);
@@ -191,6 +231,7 @@ void Task::write_back() {
       failure_ = std::current_exception();
     }
   });
+  group_->backlog().note_written_back(*this);
   release_storages();
   std::unique_lock lock(mutex_);
   if (!future_ && kind_ != Kind::barrier) mark_finished();
@@ -246,16 +287,12 @@ void Task::complete_future() {
 // That includes what earlier callbacks have started since. A callback's own barrier cannot wait for callbacks.
 std::shared_ptr<Task> Task::obstacle() const {
   if (is_from_callback_ || failure()) return nullptr;
-  for (std::shared_ptr<Task>& task : group_->unfinished()) {
-    if (task->stamp_ >= stamp_) continue;
-    if (task->is_collective() || (task->has_ended() && !task->write_back_after_detour())) return std::move(task);
-  }
-  return nullptr;
+  return group_->backlog().first_due([](Task& task) { return !task.is_held() || task.has_followers(); }, stamp_);
 }
 
 void Task::mark_finished() {
   if (std::exchange(is_finished_, true)) return;
-  group_->note_finished(*this);
+  group_->backlog().note_finished(*this);
   finishing_.notify_all();
 }
 

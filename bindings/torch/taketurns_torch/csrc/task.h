@@ -25,10 +25,12 @@ class Task : public std::enable_shared_from_this<Task> {
 
   /// It counts the calls of the whole process.
   uint64_t number() const { return number_; }
+  static uint64_t last_number();
+  /// See Callback::stamp_now().
+  uint64_t stamp() const { return stamp_; }
+  bool is_barrier() const { return kind_ == Kind::barrier; }
   bool is_collective() const { return kind_ == Kind::collective || kind_ == Kind::barrier; }
   bool is_receive() const { return kind_ == Kind::receive; }
-  /// Whether the main thread or a callback has made the call.
-  bool holds_handlers() const { return is_from_main_thread_ || is_from_callback_; }
   bool is_from_callback() const { return is_from_callback_; }
   std::thread::id thread() const { return thread_; }
   SharedGroup& group() const { return *group_; }
@@ -59,14 +61,20 @@ class Task : public std::enable_shared_from_this<Task> {
   /// Whether Python code is attached to its future, or to one that is derived from it. A sparse sum cannot outlast the
   /// interpreter either, since it has further calls to make.
   bool needs_python() const { return needs_python_ || buffers_.derives_result(); }
-  void note_python_callback() { needs_python_ = true; }
-  /// Whether its future has callbacks, or may have some that only C++ knows of. Those must run even during a handler.
+  void note_python_callback();
+  /// Whether its future has callbacks, or may have some that only C++ knows of.
   bool has_followers() const { return needs_python_ || is_future_in_cpp_; }
   void note_future_in_cpp() { is_future_in_cpp_ = true; }
-  /// Call it once the program has shown that it needs the future, which a detour may be holding back.
+
+  /// See Hold. Returns false if it is held already.
+  bool hold();
+  bool is_held() const { return is_held_; }
+  void let_go();
+  /// The program has asked for it, so this lets go of it and of the collectives that it is known to follow.
   void note_demand();
-  /// For a task that has ended, and that nobody has asked for. Returns whether it has to wait for a detour's end.
-  bool write_back_after_detour();
+  /// Lets go of it and ends its detour, or writes its results back if it has ended.
+  void return_to_tensors();
+
   /// See SharedGroup::note_doubt().
   void keep_results_if_it_fails() { keeps_results_ = true; }
   /// Makes it stay alive, and finish, by itself.
@@ -77,9 +85,17 @@ class Task : public std::enable_shared_from_this<Task> {
   const void* queue() const { return group_->queue_for(is_from_callback_ && is_collective()); }
 
  private:
+  /// A method for a Completer, and its queue.
+  struct Step {
+    const void* queue;
+    void (Task::*method)();
+  };
+
   bool await_end(Duration limit, Operation::Counted counted);
-  /// Calls the method on a Completer once the task has ended.
-  void after_end(const void* queue, void (Task::*method)());
+  /// Takes the step once the task has ended, and is not held.
+  void after_end(Step step);
+  /// Whether this thread runs a callback, which must stand still while the task is held.
+  bool holds_this_thread();
   void settle();
   void check_success() const;
   void write_back();
@@ -96,14 +112,14 @@ class Task : public std::enable_shared_from_this<Task> {
 
   const Kind kind_;
   const bool is_from_callback_;
-  const bool is_from_main_thread_ = can_run_handlers();
   const std::thread::id thread_ = std::this_thread::get_id();
   const uint64_t number_;
-  const uint64_t stamp_;  // See Callback::stamp_now().
+  const uint64_t stamp_;
   const Operations operations_;
   const Buffers buffers_;
   const std::shared_ptr<SharedGroup> group_;
   std::once_flag written_back_;
+  std::atomic<bool> is_released_ = false;
   std::atomic<bool> has_released_storages_ = false;
   std::atomic<bool> needs_python_ = false;
   std::atomic<bool> is_future_in_cpp_ = false;
@@ -116,6 +132,8 @@ class Task : public std::enable_shared_from_this<Task> {
   mutable std::weak_ptr<const Task> awaited_;  // One of its callbacks is waiting for that task's.
   std::vector<c10::Storage> replaced_data_;
   c10::intrusive_ptr<c10::ivalue::Future> future_;  // Null until somebody asks for it.
+  std::vector<Step> put_off_;                       // Until its hold ends.
+  std::atomic<bool> is_held_ = false;               // It changes only under the mutex.
   bool is_finished_ = false;
 };
 

@@ -1,0 +1,95 @@
+#include "backlog.h"
+
+#include "task.h"
+
+namespace taketurns::pytorch {
+
+void Backlog::add(Task& task) {
+  std::unique_lock lock(mutex_);
+  const ByCall::value_type entry(task.number(), task.weak_from_this());
+  if (task.is_receive()) receives_.insert(entry);
+  if (task.is_collective() || task.buffers().has_staging()) unfinished_.insert(entry);
+  if (!task.is_collective()) {
+    lock.unlock();
+    if (task.is_receive() && task.buffers().has_staging()) follow_message(task);
+    return;
+  }
+  unsettled_.insert(entry);
+  due_.emplace(task.stamp(), task.number());
+  const bool has_messages = unfinished_.size() > due_.size();
+  for (const Buffers::Use& use : task.buffers().uses()) {
+    if (use.is_staged() && !use.is_written()) continue;  // It has been copied already.
+    auto& index = use.is_staged() ? staged_outputs_ : use.is_written() ? outputs_in_place_ : inputs_in_place_;
+    index.add(task.number(), use.footprint);
+  }
+  lock.unlock();
+  // Notices run in order, so the barrier is then done only once those of earlier messages have run.
+  if (task.is_barrier() && has_messages) task.operation().notify([] {});
+}
+
+void Backlog::add_future(Task& task) {
+  if (task.is_collective()) return;
+  std::unique_lock lock(mutex_);
+  unfinished_.emplace(task.number(), task.weak_from_this());
+  lock.unlock();
+  follow_message(task);
+}
+
+void Backlog::follow_message(const Task& message) {
+  message.operation().notify([self = shared_from_this(), stamp = message.stamp(), call = message.number()] {
+    const std::lock_guard lock(self->mutex_);
+    if (self->unfinished_.contains(call)) self->due_.emplace(stamp, call);
+  });
+}
+
+void Backlog::note_written_back(const Task& task) {
+  const std::lock_guard lock(mutex_);
+  receives_.erase(task.number());
+  unsettled_.erase(task.number());
+  for (FootprintIndex* index : {&staged_outputs_, &outputs_in_place_, &inputs_in_place_}) index->remove(task.number());
+}
+
+void Backlog::note_finished(const Task& task) {
+  const std::lock_guard lock(mutex_);
+  unfinished_.erase(task.number());
+  due_.erase({task.stamp(), task.number()});
+}
+
+Tasks Backlog::list(const ByCall& tasks, uint64_t below_call) const {
+  Tasks alive;
+  const std::lock_guard lock(mutex_);
+  for (auto entry = tasks.begin(); entry != tasks.end() && entry->first < below_call; ++entry, ++lookups_) {
+    if (auto task = entry->second.lock()) alive.push_back(std::move(task));
+  }
+  return alive;
+}
+
+Tasks Backlog::prerequisites_of(const Buffers& buffers) const {
+  Tasks found;
+  const std::lock_guard lock(mutex_);
+  std::set<uint64_t> calls;
+  for (const Buffers::Use& use : buffers.uses()) {
+    staged_outputs_.find(use.footprint, calls);
+    if (use.is_staged()) outputs_in_place_.find(use.footprint, calls);
+    if (use.is_staged() && use.is_written()) inputs_in_place_.find(use.footprint, calls);
+  }
+  lookups_ += calls.size();
+  for (const uint64_t call : calls) {
+    if (auto task = unsettled_.at(call).lock()) found.push_back(std::move(task));
+  }
+  return found;
+}
+
+std::shared_ptr<Task> Backlog::first_due(const std::function<bool(Task&)>& is_wanted, uint64_t below_stamp) const {
+  for (std::pair<uint64_t, uint64_t> last;; ++lookups_) {
+    std::unique_lock lock(mutex_);
+    const auto next = due_.upper_bound(last);
+    if (next == due_.end() || next->first >= below_stamp) return nullptr;
+    last = *next;
+    std::shared_ptr<Task> task = unfinished_.at(last.second).lock();
+    lock.unlock();
+    if (task && is_wanted(*task)) return task;
+  }
+}
+
+}  // namespace taketurns::pytorch

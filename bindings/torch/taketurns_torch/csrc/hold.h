@@ -1,0 +1,44 @@
+// Keeps the tensors of the calls that are under way as they are, while signal handlers run.
+#pragma once
+
+#include "task.h"
+
+namespace taketurns::pytorch {
+
+/// A call whose data is moving needs no more of any program, so it is waited for. Any other may need this program to go
+/// on, so it is sent on a detour, where it goes on moving data. A task that is held stays there, and its future stays
+/// open, until the hold ends or the program asks for it.
+///
+/// Only the main thread makes holds, and they nest. These are called without the GIL.
+class Hold {
+ public:
+  Hold();
+  Hold(const Hold&) = delete;
+  ~Hold() { let_go(); }
+
+  /// Returns whether the handlers may run. It polls, since the program is in no wait that Ctrl-C should abort.
+  bool is_ready_within(Duration limit);
+  void end();
+
+  /// A wait may need what callbacks do. Call this before one, with null if it is not for any particular task.
+  static void on_wait(const Task* awaited);
+  /// Whether that has let the callbacks go on which follow this task.
+  static bool lets_callbacks_follow(const Task& task);
+
+ private:
+  bool secure_collectives(SharedGroup& group);
+  bool secure_receives();
+  /// Holds a task, unless it has ended. Returns whether it has.
+  bool take(const std::shared_ptr<Task>& task);
+  bool is_patient_with_callbacks();
+  /// Returns the tasks that it held.
+  std::map<uint64_t, std::shared_ptr<Task>> let_go();
+
+  const Time start_ = std::chrono::steady_clock::now();
+  const uint64_t last_call_ = Task::last_number();
+  std::optional<Time> callbacks_seen_;
+  std::map<uint64_t, std::shared_ptr<Task>> held_;  // A lock of all holds guards this and the next.
+  enum class Callbacks : uint8_t { none, of_receives, all } going_on_ = Callbacks::none;
+};
+
+}  // namespace taketurns::pytorch
