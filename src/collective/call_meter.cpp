@@ -83,17 +83,18 @@ void CallMeter::end_call() {
 Completion CallMeter::message(int peer, size_t size, Completion completion) {
   if (meter_ == nullptr || !completion.attention) return completion;
   group_.carried += Bytes(size);
-  const auto entry = messages_.insert(messages_.end(), {completion.id, job_rank(peer), size, completion.attention});
+  const auto entry = messages_.emplace(completion.id, Message{job_rank(peer), size, completion.attention});
   completion.finish = [this, entry, began = core_.now(), finish = std::move(completion.finish)](
                           const std::optional<Error>& error, int source) {
-    const Duration waited = entry->attention().waited;
+    const Message& message = entry->second;
+    const Duration waited = message.attention().waited;
     // A spare receive fails when its peer leaves at the job's end, and nobody need ask for its result.
-    const bool is_needed = waited > Duration() || std::ranges::count(group_.dead, entry->peer) > 0;
-    if (is_failure(error) && is_needed && group_.failed_peer < 0) group_.failed_peer = entry->peer;
-    if (is_failure(error) && error->code() != ErrorCode::deadline) note_missed(entry->peer);
-    std::erase(listeners_, std::pair(entry->peer, entry->size));
-    if (meter_->has_stepped_since(core_.now() - waited, Bytes(entry->size)) && listeners_.size() < kMaxMessageWaits)
-      listeners_.emplace_back(entry->peer, entry->size);
+    const bool is_needed = waited > Duration() || std::ranges::count(group_.dead, message.peer) > 0;
+    if (is_failure(error) && is_needed && group_.failed_peer < 0) group_.failed_peer = message.peer;
+    if (is_failure(error) && error->code() != ErrorCode::deadline) note_missed(message.peer);
+    std::erase(listeners_, std::pair(message.peer, message.size));
+    if (meter_->has_stepped_since(core_.now() - waited, Bytes(message.size)) && listeners_.size() < kMaxMessageWaits)
+      listeners_.emplace_back(message.peer, message.size);
     messages_.erase(entry);
     meter_->waiting().add_past(core_.now(), waited);
     if (is_needed || !error) note(error, began);
@@ -106,10 +107,7 @@ bool CallMeter::is_listening(const Message& message) const {
   return std::ranges::count(listeners_, std::pair(message.peer, message.size)) > 0;
 }
 
-void CallMeter::on_withdrawn(uint64_t id) {
-  if (const auto found = std::ranges::find(messages_, id, &Message::id); found != messages_.end())
-    messages_.erase(found);
-}
+void CallMeter::on_withdrawn(uint64_t id) { messages_.extract(id); }
 
 void CallMeter::on_vanished(int rank, bool has_vanished) {
   if (meter_ == nullptr) return;
@@ -161,10 +159,11 @@ GroupActivity CallMeter::describe() const {
   if (unfinished_ > 0) group.collective_wait = core_.awake() - oldest_since_;
   if (group.successes > 0) group.since_success = core_.awake() - last_success_;
   int left = kMaxMessagesRead;
-  for (auto message = messages_.begin(); message != messages_.end() && left-- > 0; ++message) {
-    const Duration waited = message->attention().waited;
+  for (auto entry = messages_.begin(); entry != messages_.end() && left-- > 0; ++entry) {
+    const Message& message = entry->second;
+    const Duration waited = message.attention().waited;
     if (waited > Duration() && group.message_waits.size() < kMaxMessageWaits)
-      group.message_waits.push_back({message->peer, waited, is_listening(*message)});
+      group.message_waits.push_back({message.peer, waited, is_listening(message)});
   }
   return group;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <list>
+#include <map>
 #include <set>
 
 #include "collective/completion.h"
@@ -36,7 +36,6 @@ class CallMeter {
 
  private:
   struct Message {
-    uint64_t id;
     int peer;
     size_t size;
     std::function<Attention()> attention;
@@ -57,7 +56,7 @@ class CallMeter {
   Time last_success_;
   std::vector<std::pair<int, size_t>> listeners_;  // See MessageWait::is_listening.
   std::set<int> departed_;
-  std::list<Message> messages_;
+  std::multimap<uint64_t, Message> messages_;  // By their ids.
   Meter::Groups::iterator entry_;
 };
 

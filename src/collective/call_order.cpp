@@ -38,10 +38,7 @@ void CallOrder::relocate(const Relocation& relocation) {
   }
 }
 
-const Completion* CallOrder::first_held() const {
-  const auto held = std::ranges::find_if(entries_, [](const Entry& entry) { return entry.call.has_value(); });
-  return held == entries_.end() ? nullptr : &held->call->completion;
-}
+const Completion* CallOrder::first_held() const { return held_.empty() ? nullptr : held_.begin()->second; }
 
 CallOrder::Entries::iterator CallOrder::find(Id id) {
   const auto entry = by_id_.find(id);
@@ -51,6 +48,7 @@ CallOrder::Entries::iterator CallOrder::find(Id id) {
 void CallOrder::insert(Entries::iterator before, Entry entry) {
   const auto inserted = entries_.insert(before, std::move(entry));
   by_id_.emplace(inserted->id, inserted);
+  if (inserted->call) held_.emplace(inserted->id, &inserted->call->completion);
 }
 
 // A call can fail the group, which brings stop() here again.
@@ -58,6 +56,7 @@ void CallOrder::submit_ready() {
   while (!entries_.empty() && (stopped_ || entries_.front().call)) {
     Entry entry = std::move(entries_.front());
     by_id_.erase(entry.id);
+    if (entry.call) held_.extract(entry.id);
     entries_.pop_front();
     if (entry.call) submit_(std::move(entry.call->plan), std::move(entry.call->completion));
   }

@@ -36,7 +36,7 @@ class CallOrder {
 
   /// Whether no place is kept, and so no call is held.
   bool is_empty() const { return entries_.empty(); }
-  /// The first call that is held, if there is one.
+  /// The call that has been held for longest, if there is one.
   const Completion* first_held() const;
 
  private:
@@ -59,6 +59,7 @@ class CallOrder {
   std::function<void(Plan, Completion)> submit_;
   Entries entries_;  // The first is a place.
   std::map<Id, Entries::iterator> by_id_;
+  std::multimap<Id, const Completion*> held_;
   bool stopped_ = false;
 };
 

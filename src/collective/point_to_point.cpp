@@ -112,7 +112,7 @@ void PointToPoint::receive(Output data, int source, int tag, ElementType type, C
     ask_if_ended(source);
   });
   if (source == Group::kAnySource && !membership_.is_whole())
-    timer_.fire_by(first_death_ ? transport_.awake() : std::max(transport_.awake(), next_search_));
+    timer_.fire_by(std::max(transport_.awake(), first_death_ ? next_check_ : next_search_));
 }
 
 void PointToPoint::open(int peer) {

@@ -196,7 +196,8 @@ class PointToPoint {
   std::set<int> excluded_;
   Time confirmations_due_ = Time::min();
   Time next_search_ = Time::min();
-  uint64_t activity_ = 1;  // It grows whenever an operation begins or ends.
+  Time next_check_ = Time::min();  // A check looks at all operations, so a new one must not bring it on each time.
+  uint64_t activity_ = 1;          // It grows whenever an operation begins or ends.
   bool is_change_near_ = false;
   bool has_joined_ = false;
   bool listens_to_all_ = false;

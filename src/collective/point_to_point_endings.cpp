@@ -181,6 +181,7 @@ void PointToPoint::on_deadlock() {
 }
 
 void PointToPoint::check_deadlines() {
+  next_check_ = transport_.awake() + kWaiterCheck;
   for (auto& [key, send] : sends_) check_deadline(send, "send to");
   for (auto& [ticket, receive] : receives_) check_deadline(receive, "receive from");
   if (transport_.awake() < confirmations_due_) timer_.fire_by(confirmations_due_);
