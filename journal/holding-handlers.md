@@ -46,4 +46,4 @@ Waiting fails a right program, and a likely one: a distributed checkpoint, for a
 The copy passes both. It held no partial sums, with three ranks or five, so an earlier belief that it would was wrong for a rank that is merely late. But `state_dict()` reads by views, and a mode cannot tell
 whether a view will be read or written. A handler that loads or swaps weights would write to the copy, and lose that silently, which is worse. Nor does a mode see NumPy's views or other threads. So it was not kept.
 
-What is left to try is to give the collective other memory, as [a receive gets](bugs/irecv-changed-during-a-handler.md). The core would have to rebind the buffers of a plan that is under way. That has not been built.
+What is left to try is to give the collective other memory, as [a receive gets](bugs/irecv-changed-during-a-handler.md). [That was built later](detours-for-collectives.md).

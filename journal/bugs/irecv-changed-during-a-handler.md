@@ -23,7 +23,7 @@ later collective. Each of those steps is now put off until the detour ends. A st
 
 A callback on the receive's future is the program's own reader of that message, like a thread that waits for it. So it still runs during a handler, which may need its answer to a peer.
 
-[A collective that has stalled](../holding-handlers.md#watching-what-a-handler-reads) is **still open**.
+[A collective that has stalled](../detours-for-collectives.md) followed later.
 
 ## Cost
 

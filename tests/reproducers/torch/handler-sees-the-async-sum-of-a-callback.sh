@@ -1,5 +1,5 @@
 #!/bin/bash
-# P12: only the tensors of a posted irecv, or of a collective that has stalled for 5 s, may change under a signal handler. Here a
+# P12: no tensor of a call that is under way may change under a signal handler. Here a
 # callback starts an async sum, and the program waits for the callback, as the guide asks. A signal comes before the sum has ended.
 # Its handler runs at once, and saves half of the weights summed. CONTROL=1 starts the sum outside the callback.
 . "$(dirname "$0")/../lib/jobs.sh"
