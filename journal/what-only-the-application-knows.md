@@ -47,6 +47,7 @@ A file's inode and change time would show a restore by `cp`, but neither of thes
 | --- | --- |
 | A whole job is restored from a checkpoint, with its effects and its cursor. | The job runs on from that checkpoint for the first time. |
 | A source changes under the same `source_version`, before its first one, or after it has been read. | The source stays as it was. The library is given no byte of that part again. |
+| Two senders of one endpoint had carried the same bytes. One's source has changed, and the program digests both but compares neither. | Both send the unchanged source, and the program also digests something else. |
 
 Both twins must deliver. In the first pair a message comes again only if its effect was lost too, which the fault search now asserts at each message.
 

@@ -20,8 +20,11 @@ def run(folder: Path, lines: list[bytes]) -> None:
         sender = here.open_sender(there.address, "lines", durable=True)
 
         digest = 0
-        for line in lines[: sender.queued.messages]:  # This shows the stream that these lines are unchanged.
+        for line in lines[: sender.queued.messages]:  # Without this, send() is refused.
             digest = here.extend_digest(digest, line)
+        if digest != sender.queued.digest:
+            print("the source has changed")
+            return
         for line in lines[sender.queued.messages :]:
             sender.send(line)
 
@@ -34,8 +37,5 @@ def run(folder: Path, lines: list[bytes]) -> None:
 
 with tempfile.TemporaryDirectory() as name:
     run(Path(name), [b"one ", b"two "])
-    try:
-        run(Path(name), [b"ONE ", b"two ", b"three"])
-    except taketurns.InvalidArgumentError as error:
-        print(f"A changed source is refused: {error}")
+    run(Path(name), [b"ONE ", b"two ", b"three"])
     run(Path(name), [b"one ", b"two ", b"three"])
