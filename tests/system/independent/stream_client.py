@@ -41,8 +41,8 @@ def digest_before(place: taketurns.Cursor, stream: int) -> int:
 
 
 def open_sender(stream: int, **own: Any) -> taketurns.Sender:
-    """Every other stream that has an end shows its source again. The rest name its version."""
-    shows = bool(plan["totals"]) and stream % 2 == 1
+    """Every other stream shows its source again. The rest name its version."""
+    shows = stream % 2 == 1
     version = "" if shows else f"seed {plan['seed']}"
     sender: taketurns.Sender = endpoint.open_sender(
         plan["peer"], f"s{stream}", queue_limit=plan["queue_limit"], source_version=version, **own, **options
