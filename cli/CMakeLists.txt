@@ -6,4 +6,5 @@ set_target_properties(taketurns_program PROPERTIES OUTPUT_NAME taketurns RUNTIME
 target_include_directories(taketurns_program PRIVATE ${PROJECT_SOURCE_DIR})
 target_compile_definitions(taketurns_program PRIVATE TAKETURNS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(taketurns_program PRIVATE taketurns_launch taketurns_sim taketurns_report taketurns_transfer
-                                                taketurns_central taketurns_doctor taketurns_status CLI11::CLI11)
+                                                taketurns_central taketurns_doctor taketurns_status taketurns_trial
+                                                CLI11::CLI11)

@@ -14,5 +14,6 @@ void add_audit_commands(CLI::App& program);
 void add_transfer_commands(CLI::App& program);
 void add_doctor_command(CLI::App& program);
 void add_status_command(CLI::App& program);
+void add_trial_command(CLI::App& program);
 
 }  // namespace taketurns

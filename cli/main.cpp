@@ -33,6 +33,7 @@ int main(int argc, char** argv) {
   taketurns::add_report_commands(program);
   taketurns::add_audit_commands(program);
   taketurns::add_transfer_commands(program);
+  taketurns::add_trial_command(program);
   taketurns::add_doctor_command(program);
   taketurns::add_status_command(program);
   try {

@@ -16,7 +16,7 @@ Commit 0e447a98 ran on four virtual machines of 4 cores, joined by tunnels with 
 | 10 ms, 1% loss | Taketurns | 20–21 | 122–149 | 80–88 |
 | | Gloo with BBR | 87–106 | 299–361 | 72–450 |
 
-With each machine capped at 300 Mbit/s, three copies of `bench/collective/periodic_job.py --compute 0.25` ran side by side. Cells give the jobs' mean iterations in the second half, in ms, for each run.
+With each machine capped at 300 Mbit/s, three copies of a script that sums and computes for 0.25 s by turns, which `taketurns trial` has since replaced, ran side by side. Cells give the jobs' mean iterations in the second half, in ms, for each run.
 
 | Taketurns | `fair` | Gloo with CUBIC | Gloo with BBR | One job on Taketurns | One job on Gloo |
 | --- | --- | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ stated 10 Gbit/s, where TCP carried 0.6 to 0.8 on the median machine and about 0
 
 **Joining,** with a first barrier, took 1.8, 2.0 and 2.4 s on the quickest rank of three runs, and 2.2, 2.8 and 6.2 s on the slowest. That includes its wait for the others to start.
 
-**Reducing.** Cells give the slowest rank's time for each of five calls in a row, in seconds. The limit is the slowest machine's time in `bench/collective/tcp_ring.py`, which only moves the bytes.
+**Reducing.** Cells give the slowest rank's time for each of five calls in a row, in seconds. The limit is the slowest machine's time in a plain TCP ring that only moves the bytes.
 
 | Size | Taketurns | `fair` | Limit |
 | --- | --- | --- | --- |

@@ -1,0 +1,64 @@
+#include "trial/launch.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/variables.h"
+#include "sockets/route.h"
+#include "taketurns/environment.h"
+#include "telemetry/identity.h"
+#include "trial/host_list.h"
+
+namespace taketurns::trial {
+namespace {
+
+[[noreturn]] void refuse_launch(const std::string& cause) { throw Error(ErrorCode::invalid_argument, cause); }
+
+std::vector<std::string> hosts_of_launcher() {
+  // torchrun may run inside srun, and numbers the hosts in its own way.
+  const char* const name = variable("RANK").empty() ? "SLURM_STEP_NODELIST" : "MASTER_ADDR";
+  if (variable(name).empty()) refuse_launch("give --hosts, or --first and --count, or start it with srun or torchrun");
+  if (launched_local_processes().value_or(1) > 1)
+    refuse_launch("the launcher has started several on this host; ask it for one, as with srun --ntasks-per-node 1");
+  return reading(name, [&] { return parse_host_list(variable(name)); });
+}
+
+std::optional<int> rank_by_address(const Launch& launch) {
+  std::vector<int> own;
+  for (int rank = 0; rank < std::ssize(launch.hosts); ++rank) {
+    if (std::ranges::any_of(Address::resolve_all(with_port(launch.hosts[rank], 1)), is_on_this_host))
+      own.push_back(rank);
+  }
+  if (own.size() == 1) return own.front();
+  if (!launch.lists_all()) return std::nullopt;
+  refuse_launch(fmt::format("{} of --hosts are this host, so give its place in the list with --rank, from 0",
+                            own.empty() ? "none" : "several"));
+}
+
+}  // namespace
+
+Launch complete(Launch given) {
+  const telemetry::ProcessIdentity process = telemetry::identify_process();
+  if (given.hosts.empty()) {
+    given.hosts = hosts_of_launcher();
+    if (!given.rank && process.rank >= 0) given.rank = process.rank;
+    if (given.count == 0) given.count = process.launched;
+  }
+  if (given.count == 0) given.count = given.hosts.size() > 1 ? std::ssize(given.hosts) : process.launched;
+  if (given.count < 2 || given.count > kMaxHosts)
+    refuse_launch(fmt::format("a trial needs from 2 to {} hosts; list them all, or give --count", kMaxHosts));
+  if (given.hosts.size() > 1 && !given.lists_all())
+    refuse_launch(fmt::format("{} hosts are listed, but the count is {}", given.hosts.size(), given.count));
+  if (!given.rank) given.rank = rank_by_address(given);
+  if (given.rank >= given.count)
+    refuse_launch(fmt::format("this host's rank is {}, but ranks go from 0 to {}", *given.rank, given.count - 1));
+  given.has_launcher = process.launched == given.count && process.is_supervised;
+  return given;
+}
+
+std::string with_port(const std::string& host, uint16_t port) {
+  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port) : fmt::format("[{}]:{}", host, port);
+}
+
+}  // namespace taketurns::trial

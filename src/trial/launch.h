@@ -1,0 +1,28 @@
+// Which hosts take part in a trial, and which of them this one is.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "taketurns/address.h"
+
+namespace taketurns::trial {
+
+struct Launch {
+  std::vector<std::string> hosts;  ///< All of them, or only the first.
+  int count = 0;
+  std::optional<int> rank;    ///< If only the first is listed, the others need none.
+  bool has_launcher = false;  ///< One command has started all the hosts, and merges their output.
+
+  bool lists_all() const { return std::ssize(hosts) == count; }
+};
+
+/// Fills in what the command line has left out, from the launcher's variables and from this host's addresses. Throws
+/// Error(invalid_argument).
+Launch complete(Launch given);
+
+/// The text that Address::resolve() reads.
+std::string with_port(const std::string& host, uint16_t port);
+
+}  // namespace taketurns::trial

@@ -1,0 +1,28 @@
+// How a trial's hosts find each other. The first makes a group of one, and the others join it.
+#pragma once
+
+#include "taketurns/group.h"
+#include "trial/options.h"
+
+namespace taketurns::trial {
+
+struct Host {
+  std::string name;     ///< It is safe to print.
+  std::string address;  ///< A name or a number, with no port.
+  uint16_t port = 0;
+  std::string tcp;  ///< Its default congestion control.
+};
+
+struct Meeting {
+  Group group;  ///< Its ranks are in the order of arrival.
+  std::vector<Host> hosts;
+  int rank = 0;  ///< Among `hosts`.
+};
+
+/// The options of an endpoint at this host's address, on any free port.
+GroupEndpointOptions endpoint_options(const Options& options);
+
+/// Returns once all the hosts have come with the same terms. Otherwise it throws the same on all that have come.
+Meeting meet(const Options& options);
+
+}  // namespace taketurns::trial

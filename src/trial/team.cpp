@@ -1,0 +1,78 @@
+#include "trial/team.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "trial/waiting.h"
+
+namespace taketurns::trial {
+namespace {
+
+/// A job may notice another host's end this much sooner than the team learns why.
+constexpr Duration kTimeForNews = std::chrono::milliseconds(2500);
+
+Group group_in_order(const Meeting& meeting, const Options& options) {
+  std::vector<uint16_t> ports(meeting.hosts.size());
+  std::ranges::transform(meeting.hosts, ports.begin(), &Host::port);
+  return {meeting.group.endpoint(), group_of(meeting.hosts, ports, meeting.rank, options)};
+}
+
+}  // namespace
+
+GroupOptions group_of(const std::vector<Host>& hosts, const std::vector<uint16_t>& ports, int rank,
+                      const Options& options) {
+  GroupOptions group{.rank = rank,
+                     .timeout = options.terms.duration + 6 * options.silence,
+                     .silence = options.silence,
+                     .all_listening = true};
+  for (size_t each = 0; each < hosts.size(); ++each)
+    group.member_names.push_back(with_port(hosts[each].address, ports[each]));
+  return group;
+}
+
+Team::Team(const Options& options, Meeting meeting)
+    : options_(options), hosts_(meeting.hosts), group_(group_in_order(meeting, options)) {
+  random_ = Random(gather<uint64_t>({std::random_device()()}).front().front());
+}
+
+void Team::barrier() { await(group_.barrier()); }
+
+Duration Team::longest(Duration own) { return std::ranges::max(gather(std::vector{own})).front(); }
+
+void Team::await(const Operation& operation) {
+  try {
+    finish(group_, operation, options_);
+  } catch (const Error&) {
+    watch();
+    throw;
+  }
+}
+
+std::optional<Error> Team::failure() const {
+  std::optional<Error> error = group_.error();
+  for (int each = 0; each < size() && !error; ++each) error = group_.death_of(each);
+  if (!error || error->failed_ranks().empty()) return error;
+  std::vector<std::string> lost;
+  for (const int each : error->failed_ranks()) lost.push_back(hosts_.at(each).name);
+  return Error(error->code(), fmt::format("lost {}: {}", fmt::join(lost, ", "), error->what()));
+}
+
+void Team::watch() const {
+  check_interruption(options_);
+  if (const std::optional<Error> error = failure()) throw Error(*error);
+}
+
+Error Team::fail(const Error& own) {
+  const bool may_be_an_effect = own.code() == ErrorCode::peer_silent || own.code() == ErrorCode::aborted;
+  for (Duration waited{}; may_be_an_effect && waited < kTimeForNews; waited += kWatchInterval) {
+    if (const std::optional<Error> error = failure()) return *error;
+    std::this_thread::sleep_for(kWatchInterval);
+  }
+  group_.abort(fmt::format("on {}, {}", hosts_[rank()].name, own.what()));
+  return own;
+}
+
+}  // namespace taketurns::trial

@@ -1,0 +1,146 @@
+#include "trial/verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+namespace taketurns::trial {
+namespace {
+
+/// Slowdowns within this ratio count as equal.
+constexpr double kEqualWithin = 1.02;
+/// Cores that were busy for this part of the jobs' sending time were full.
+constexpr double kFullCores = 0.85;
+/// They were so because of the trial if it had this part of them.
+constexpr double kOwnPartOfCores = 0.25;
+/// If the jobs together send this many times as fast as one alone, then one does not fill the path.
+constexpr double kRoomOnThePath = 1.3;
+/// Its cores are the cause if it keeps this many busy.
+constexpr double kCoresOfABusyJob = 0.7;
+constexpr double kNotableSteal = 0.05;
+constexpr int kIterationsToSettle = 20;
+
+Outcome compare(const Figures& own, const Figures& tcp) {
+  if (own.rounds.size() < 2) return Outcome::unclear;
+  const auto [own_best, own_worst] = std::ranges::minmax(own.rounds);
+  const auto [tcp_best, tcp_worst] = std::ranges::minmax(tcp.rounds);
+  if (own_worst < tcp_best && own.slowdown * kEqualWithin < tcp.slowdown) return Outcome::taketurns_won;
+  if (tcp_worst < own_best && tcp.slowdown * kEqualWithin < own.slowdown) return Outcome::tcp_won;
+  const double spread = std::max(own_worst, tcp_worst) / std::min(own_best, tcp_best);
+  const double ratio = std::max(own.slowdown, tcp.slowdown) / std::min(own.slowdown, tcp.slowdown);
+  return ratio <= kEqualWithin && spread <= kEqualWithin * kEqualWithin ? Outcome::tie : Outcome::unclear;
+}
+
+std::string describe(Outcome outcome, const Figures& own, const Figures& tcp, const std::string& rival) {
+  const double percent = 100 * std::abs(own.slowdown / tcp.slowdown - 1);
+  const auto [own_best, own_worst] = std::ranges::minmax(own.rounds);
+  const auto [tcp_best, tcp_worst] = std::ranges::minmax(tcp.rounds);
+  if (outcome == Outcome::taketurns_won)
+    return fmt::format("Taketurns won: iterations took {:.0f}% less time than on {}", percent, rival);
+  if (outcome == Outcome::tcp_won)
+    return fmt::format("TCP won: iterations took {:.0f}% more time on Taketurns than on {}", percent, rival);
+  if (outcome == Outcome::tie) return fmt::format("Neither won: Taketurns and {} were within 2% of each other", rival);
+  if (own.rounds.size() < 2)
+    return fmt::format("One round cannot tell: Taketurns had {:.2f}, and {} had {:.2f}", own_best, rival, tcp_best);
+  return fmt::format("The runs differ too much to tell: Taketurns had {:.2f} to {:.2f}, and {} had {:.2f} to {:.2f}",
+                     own_best, own_worst, rival, tcp_best, tcp_worst);
+}
+
+double transport_time(const Usage& usage) { return usage.user + usage.system - usage.checking; }
+
+/// What held one contender back, other than the path.
+class Limits {
+ public:
+  Limits(const Record& record, const Scores& scores, size_t contender)
+      : record_(record), rounds_(record.rounds[contender]), figures_(scores.contenders[contender]) {
+    for (const Round& round : rounds_) sending_ += sending_time(round.shared);
+  }
+
+  bool leaves_room() const { return figures_.bursts * figures_.alone > kRoomOnThePath * sending_; }
+
+  std::optional<size_t> host_short_of_cores() const {
+    for (size_t host = 0; host < figures_.hosts.size(); ++host) {
+      if (has_full_cores(host) || checks_too_slowly(host) || (leaves_room() && has_busy_lone_job(host))) return host;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  bool has_full_cores(size_t host) const {
+    const Usage& usage = figures_.hosts[host];
+    const double own = transport_time(usage) / (usage.quota * sending_);
+    return own > kFullCores || (own > kOwnPartOfCores && usage.busy > kFullCores * usage.cores * sending_);
+  }
+
+  bool checks_too_slowly(size_t host) const {
+    return figures_.hosts[host].checking > figures_.bursts * to_seconds(record_.plan.compute);
+  }
+
+  bool has_busy_lone_job(size_t host) const {
+    return std::ranges::all_of(rounds_, [&](const Round& round) {
+      return transport_time(round.alone.hosts[host]) > kCoresOfABusyJob * sending_time(round.alone);
+    });
+  }
+
+  const Record& record_;
+  const std::vector<Round>& rounds_;
+  const Figures& figures_;
+  double sending_ = 0;
+};
+
+void note_disturbances(const Record& record, const Figures& figures, const std::string& name,
+                       std::vector<std::string>& notes) {
+  const auto note_worst = [&](const auto& time_of, double notable, std::string_view cause) {
+    const auto part = [&](const Usage& usage) { return time_of(usage) / (usage.cores * usage.elapsed); };
+    const auto worst = std::ranges::max_element(figures.hosts, {}, part);
+    if (part(*worst) < notable) return;
+    notes.push_back(fmt::format("{} took {:.0f}% of the cores of {} while {} played.", cause, 100 * part(*worst),
+                                record.hosts[worst - figures.hosts.begin()], name));
+  };
+  note_worst([](const Usage& usage) { return usage.stolen; }, kNotableSteal, "The hypervisor");
+  note_worst(
+      [](const Usage& usage) { return usage.busy - usage.stolen - usage.interrupts - usage.user - usage.system; }, 0.5,
+      "Other processes");
+}
+
+}  // namespace
+
+std::string_view name_of(Outcome outcome) {
+  constexpr std::array<std::string_view, 4> kNames{"taketurns", "tcp", "tie", "unclear"};
+  return kNames.at(static_cast<size_t>(outcome));
+}
+
+Verdict judge(const Record& record, const Scores& scores) {
+  const std::vector<Figures>& all = scores.contenders;
+  Verdict verdict{.rival = all.size() - 1};
+  for (size_t index = 0; index < all.size(); ++index) {
+    if (!record.contenders[index].policy && all[index].slowdown < all[verdict.rival].slowdown) verdict.rival = index;
+  }
+  verdict.outcome = compare(all.front(), all[verdict.rival]);
+  verdict.sentence = describe(verdict.outcome, all.front(), all[verdict.rival], record.contenders[verdict.rival].name);
+  for (const size_t index : {size_t{0}, verdict.rival}) {
+    const std::string& name = record.contenders[index].name;
+    const Limits limits(record, scores, index);
+    if (const std::optional<size_t> host = limits.host_short_of_cores()) {
+      verdict.sentence +=
+          verdict.is_limited_by_cores
+              ? fmt::format(" and {} (on {})", name, record.hosts[*host])
+              : fmt::format(", but the hosts' cores, not the network, limited {} (on {})", name, record.hosts[*host]);
+      verdict.is_limited_by_cores = true;
+    } else if (limits.leaves_room()) {
+      verdict.notes.push_back(
+          fmt::format("One job on {} does not fill the path. `taketurns doctor` may find the cause.", name));
+    }
+    note_disturbances(record, all[index], name, verdict.notes);
+  }
+  verdict.sentence += '.';
+  if (const int iterations = all.front().bursts / (record.plan.rounds * record.plan.jobs);
+      iterations < kIterationsToSettle) {
+    verdict.notes.push_back(fmt::format(
+        "A run had only {} iterations, so its jobs may not have settled. A longer --duration gives more.", iterations));
+  }
+  return verdict;
+}
+
+}  // namespace taketurns::trial

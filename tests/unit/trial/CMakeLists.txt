@@ -1,0 +1,1 @@
+taketurns_test(trial taketurns_trial)
