@@ -24,7 +24,7 @@ The control law's limits are not among these. [The deleted tests](#the-deleted-t
 
 | What had changed | Outcome |
 | --- | --- |
-| Three limits that pay for safety | The search of agreements has lost its excuse for `no_quorum`, and passes its 20,000 seeds. The 0.3 s and 3.25 s stay, as [costs of fencing](fencing.md#costs), and each test keeps its old margin beyond them. |
+| Three limits that pay for safety | The search of agreements has lost its excuse for `no_quorum`, and passes its 20,000 seeds. The 0.3 s and 3.25 s stay, as [costs of fencing](fencing-by-ages.md#costs), and each test keeps its old margin beyond them. |
 | Four scripts shortened the wait of a receive from any source | Restored. All four then failed, with 15 to 25 s for limits of 5 and 10 s, and the wait has since been shortened where every rank is blocked. The groups' fault search counts such a timeout as an expected failure, though only seeds beyond those of CI reach one. |
 | Checkers excused `fenced` with no successor | The excuses in `kill_storm.py` and of a second timeout went with their causes. The others stay, and the new `pause-fences-an-end-without-a-successor` is open. See below. |
 | Scripts accepted "the ranks differ" | Two programs make their calls in one order, and work with Gloo. Both are restored and open. In the other five the ranks' orders do differ, or race, so refusing is right. The late callback has its variant with two functions again. `differ_harmlessly` is not restored, since one of the open scripts shows its fault. |

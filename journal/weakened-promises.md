@@ -19,7 +19,7 @@ A promise is **restored** if the docs state it again and the code keeps it. Othe
 | 6 | No turns on noisy machines, in long bursts, in all-to-alls, on long round trips or at 40 Gbit/s | The same |
 | 7 | Real DDP jobs show no clear gain. | The same: that machine was overloaded. They have not been timed on a quiet one since. |
 | 8 | The figures for jitter, chains, meshes and many machines left the results. | The cost of replacing the law, which made them stale. CI holds the first three to limits in the simulator. The last still needs machines. |
-| 9 | A restart can wait 3.25 s, and a frozen end fails without a successor. | The wait is a cost of [fencing](fencing.md#costs), and the failure is a known issue. A host's suspension now counts as a freeze. |
+| 9 | A restart can wait 3.25 s, and a frozen end fails without a successor. | The wait is a cost of [fencing](fencing-by-ages.md#costs), and the failure is a known issue. A host's suspension now counts as a freeze. |
 | 10 | A mutual wait no longer failed. | Restored for a call without a deadline. That it takes at least 10 s is a known issue. |
 | 11 | A repeating sender could flush only at commits, and a finished one only at the end. | Restored for the last 8,192 messages. Older ones, and those that were never committed, are known issues. Needing the receiver is the cost of [taking no silence for success](bugs/finished-stream-took-silence-for-success.md). |
 | 12 | A stream from before 0.3 cannot be repeated from its start. | Known issue, `[sender-behind-a-crc]`. [A CRC cannot vouch](resuming.md) for those bytes. |

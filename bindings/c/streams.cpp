@@ -21,6 +21,8 @@ Options common_options(const taketurns_stream_options& given) {
   options.accepts_new_peer = given.accepts_new_peer;
   options.attempt = given.attempt;
   options.peer_attempt = given.peer_attempt;
+  if (given.attempts_folder != nullptr) options.attempts_folder = given.attempts_folder;
+  if (given.receiver_name != nullptr) options.receiver_name = given.receiver_name;
   if (given.timeout != 0) options.timeout = seconds_argument(given.timeout, "timeout");
   if (given.resume_from) options.resume_from = from_c(*given.resume_from);
   return options;

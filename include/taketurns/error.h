@@ -19,7 +19,7 @@ enum class ErrorCode : uint8_t {
   peer_silent = 5,       ///< The peer was silent for the stream's timeout.
   peer_restarted = 6,    ///< The other end of an ephemeral stream restarted.
   aborted = 7,           ///< One end gave the stream up before its end.
-  fenced = 8,            ///< A later incarnation of this end has taken the stream over, or may have.
+  fenced = 8,            ///< A later process has taken this end over, or a new one has not shown that it may.
   history_lost = 9,      ///< The receiver lacks acknowledged bytes, and they cannot be sent again.
   diverged = 10,         ///< The sender's bytes differ from those that the stream has already carried.
   storage = 11,          ///< The state folder cannot be read or written, or another process holds it.

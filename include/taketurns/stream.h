@@ -120,8 +120,6 @@ struct PeerDetails {
   uint64_t crc_bytes = 0;
   /// At a durable sender: its state is about the receiver that it dials. Releases before 0.3 saved no such name.
   bool knows_receiver = false;
-  /// The stream has failed with Error(fenced) because a successor cannot be ruled out, though none is known.
-  bool may_have_no_successor = false;
   /// At a sender: no receiver has shown since the opening that it still holds what acknowledged() covers.
   bool is_unconfirmed = false;
 };
@@ -149,14 +147,19 @@ struct StreamOptions {
   /// For an ephemeral stream whose peer is monitored otherwise: it sends nothing while all is acknowledged. Once it has
   /// opened, only a sender with data notices a silence, after 1.4 s. Both ends must agree.
   bool sleeps_when_idle = false;
-  /// A durable end that has attached fails with Error(fenced) at a peer whose state does not name it. That peer may be
-  /// another worker, or may have forgotten this end's successor. docs/promises.md lists the exceptions. Set this to go
-  /// on without reopening the stream, if the application can rule out both by itself.
+  /// A durable end that restarts on its own state folder needs none of the next four. One on an empty folder, or on a
+  /// copy, takes over only if the application says that it may, and the stream otherwise fails with Error(fenced).
+  /// This says so for both ends: each earlier process is dead, and no other worker opens a stream of this name.
   bool accepts_new_peer = false;
-  /// How often the launcher has restarted or replaced this end's process, and the peer's. An end fails with
-  /// Error(fenced) at a peer that knows of a later attempt, even if that peer has lost its state.
+  /// How often the launcher has restarted or replaced this end's process, and the peer's. A higher attempt takes over.
+  /// Give both, so that an end which has lost its state still refuses the peer's earlier attempts.
   uint32_t attempt = 0;
   uint32_t peer_attempt = 0;
+  /// In place of those two: a folder that exists, and that all hosts of both ends share. Each opening takes the next
+  /// attempt there and ends all earlier ones, even if they reach each other and no successor.
+  std::string attempts_folder;
+  /// Names the receiving worker, for streams whose name other workers open too. Ends that differ in this never attach.
+  std::string receiver_name;
   /// Lets a durable sender resume or seek without reading the earlier part of its source. Give any text that changes
   /// whenever that part may have, such as a run's ID. Both ends save the stream's first, and a later sender with
   /// another or none fails with Error(diverged). See SendStream::send().

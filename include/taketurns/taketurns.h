@@ -180,6 +180,8 @@ typedef struct taketurns_stream_options {
   const char* source_version;  ///< For senders.
   bool checks_source;          ///< For senders.
   bool at_least_once;          ///< For receivers.
+  const char* attempts_folder;
+  const char* receiver_name;
 } taketurns_stream_options;
 
 typedef struct taketurns_sender taketurns_sender;

@@ -16,7 +16,7 @@ An end saw that its peer's state had changed, and guessed that this was the same
 
 ## Fix
 
-It fails with `fenced`, and says to reopen the stream. [The page on fencing](../fencing.md#the-argument) has the exceptions, and what was
+It fails with `fenced`, and says to reopen the stream. [The page on fencing](../fencing-by-ages.md#the-argument) has the exceptions, and what was
 tried.
 
 ## Cost

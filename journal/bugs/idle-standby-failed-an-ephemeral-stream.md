@@ -18,7 +18,7 @@ The flow tried the name's next address, and the stream took any other responder 
 Another responder shows a restart only if it answers at the receiver's own address, or if the name no longer lists that. Otherwise the stream makes no Offer, and the flow goes back.
 
 Beside it, a standby that was asked for a successor ignored its `peer_attempt`. It now fences an earlier attempt.
-The tester of the core showed that a replaced pair delivered because of this (`durable/standby-that-knows-a-later-attempt-does-not-fence`).
+The tester of the core showed that a replaced pair delivered because of this.
 
 ## Test
 

@@ -15,7 +15,7 @@ The only record of a replacement was in the state that the peer had lost.
 
 ## Fix
 
-Each opening can be told its own attempt and its peer's latest, and an earlier attempt is refused. [The page on fencing](../fencing.md#what-remains) says why
+Each opening can be told its own attempt and its peer's latest, and an earlier attempt is refused. [The page on fencing](../fencing-by-ages.md#what-remains) says why
 nothing less will do. Without those numbers the fault remains.
 
 ## Test

@@ -17,7 +17,7 @@ clock, which stops while a host is suspended.
 
 ## Fix
 
-[The lease](../fencing.md#the-argument) runs from the last stamp that the sender echoed, and is read from `CLOCK_BOOTTIME` in the very call
+[The lease](../fencing-by-ages.md#the-argument) runs from the last stamp that the sender echoed, and is read from `CLOCK_BOOTTIME` in the very call
 that hands a message over. The stamps replace the counts of wakes. A sender that is reopened toward another address waits out the old
 receiver's lease too.
 

@@ -30,6 +30,18 @@ void SimulatedDisk::write(const std::string& file, size_t offset, std::vector<st
   if (pending_.size() == 1) queue_.schedule(*this, done);
 }
 
+void SimulatedDisk::take_attempt(const std::string& own, const std::string& peer, Taken report) {
+  if (!attempts_) throw Error(ErrorCode::storage, "this disk shares no folder");
+  const Attempts taken{(*attempts_)[own]++, std::max((*attempts_)[peer], 1U) - 1};
+  queue_.after(options_.min_sync_time, [dispatch = dispatch_, report, taken] { dispatch([=] { report({}, taken); }); });
+}
+
+void SimulatedDisk::check_attempt(const std::string& own, uint32_t attempt, Report report) {
+  std::optional<Error> error;
+  if (attempts_->at(own) > attempt + 1) error.emplace(ErrorCode::fenced, "a later attempt of this end has been opened");
+  queue_.after(options_.min_sync_time, [dispatch = dispatch_, report, error] { dispatch([=] { report(error); }); });
+}
+
 void SimulatedDisk::fire() {
   PendingWrite write = std::move(pending_.front());
   pending_.pop_front();
@@ -102,6 +114,11 @@ void SimulatedDisk::tear(const std::vector<std::byte>& written, std::vector<std:
 void SimulatedDisk::replace(Files files) {
   durable_ = files;
   cached_ = std::move(files);
+}
+
+void SimulatedDisk::clone(const SimulatedDisk& original) {
+  replace(original.files());
+  folder_ = original.folder_;
 }
 
 void SimulatedDisk::put(const std::string& file, std::vector<std::byte> bytes) {

@@ -16,7 +16,7 @@ struct DiskOptions {
   Duration mean_extra_sync_time = std::chrono::microseconds(500);
 };
 
-class SimulatedDisk : public Disk, private Timer {
+class SimulatedDisk : public Disk, private SharedFolders, private Timer {
  public:
   using Files = std::map<std::string, std::vector<std::byte>>;
   /// Runs a report on the process that wrote, when that process can run.
@@ -29,13 +29,19 @@ class SimulatedDisk : public Disk, private Timer {
   std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
   uint64_t lock() const override { return lock_; }
+  uint64_t folder() const override { return folder_; }
   Uptime uptime() const override;
-  Duration time_suspended() const override { return time_suspended_; }
+  SharedFolders& shared_folders() override { return *this; }
+  /// Disks that are given the same counts of attempts share their folders.
+  void share(std::shared_ptr<std::map<std::string, uint32_t>> attempts) { attempts_ = std::move(attempts); }
+  /// The time since boot leaves out a pause of this length, as a hypervisor can make it do.
+  void hide_time(Duration time) { uptime_offset_ -= time; }
   /// The host's clocks jump. Only a reboot can set them back.
   void skip_time(Duration step);
-  void note_suspension(Duration time) { time_suspended_ += time; }
   /// The files move to a folder that is made anew, and so has another lock.
-  void renew_folder() { ++lock_; }
+  void renew_folder() { folder_ = ++lock_; }
+  /// This disk becomes a clone of the other's blocks, so that the two folders have one name.
+  void clone(const SimulatedDisk& original);
 
   /// The process died. Its first few unreported writes reach the page cache, unsynced, and none reports.
   void crash();
@@ -70,6 +76,8 @@ class SimulatedDisk : public Disk, private Timer {
     Report report;
   };
 
+  void take_attempt(const std::string& own, const std::string& peer, Taken report) override;
+  void check_attempt(const std::string& own, uint32_t attempt, Report report) override;
   void fire() override;
   void reboot();
   void write_to_cache(PendingWrite& write);
@@ -84,9 +92,10 @@ class SimulatedDisk : public Disk, private Timer {
   std::string hung_file_;
   Duration time_each_{};
   Duration uptime_offset_{};
-  Duration time_suspended_{};
   uint64_t boot_;
   uint64_t lock_ = boot_;
+  uint64_t folder_ = boot_;
+  std::shared_ptr<std::map<std::string, uint32_t>> attempts_;
   Files cached_;
   Files durable_;
   std::deque<PendingWrite> pending_;

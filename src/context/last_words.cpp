@@ -86,7 +86,7 @@ std::optional<Reset> ClosedReceivers::reply_to(const Offer& offer, Time now) con
   if (own != nullptr && offer.credentials.incarnation == own->sender)
     return Reset{offer.binding, own->code, own->reason};
   const Failure* const any = lasting(without_sender_, offer.name, now);
-  if (any != nullptr && offer.credentials.age >= now - any->closed) return Reset{offer.binding, any->code, any->reason};
+  if (any != nullptr && offer.age >= now - any->closed) return Reset{offer.binding, any->code, any->reason};
   return std::nullopt;
 }
 

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/real_now.h"
+#include "disk/attempt_files.h"
 #include "durable/digest.h"
 #include "os/background_thread.h"
 
@@ -23,15 +24,15 @@ std::optional<Error> storage_error(const std::exception_ptr& failure) {
   try {
     if (failure) std::rethrow_exception(failure);
     return std::nullopt;
+  } catch (const Error& error) {
+    return Error(error.code() == ErrorCode::fenced ? error.code() : ErrorCode::storage, error.what());
   } catch (const std::exception& error) {
     return Error(ErrorCode::storage, error.what());
   }
 }
 
-// The kernel gives an inode's number to no other file while a process has it open, even if it has been removed.
-uint64_t name_of_lock(uint64_t boot, const StateFolder& folder) {
-  const std::array<uint64_t, 2> inode = folder.inode();
-  return extend_crc(boot, std::as_bytes(std::span(inode))) | 1;
+uint64_t name_of(uint64_t seed, const std::array<uint64_t, 2>& numbers) {
+  return extend_crc(seed, std::as_bytes(std::span(numbers))) | 1;
 }
 
 }  // namespace
@@ -40,7 +41,8 @@ struct FolderDisk::Job {
   std::string file;
   size_t offset = 0;
   std::vector<std::byte> bytes;
-  Report report;  // This is empty for a read.
+  Report report;                      // This is empty for a read.
+  std::function<void()> shared_work;  // This takes the place of the write, if the file is a shared folder.
   Time started;
   bool done = false;
   std::exception_ptr failure;
@@ -101,6 +103,7 @@ class FolderDisk::Queue {
 
   void run(Job& job) noexcept {
     try {
+      if (job.shared_work) return job.shared_work();
       job.report ? folder->write(job.file, job.offset, job.bytes) : void(job.bytes = folder->read(job.file));
     } catch (...) {
       job.failure = std::current_exception();
@@ -111,12 +114,13 @@ class FolderDisk::Queue {
 FolderDisk::FolderDisk(std::filesystem::path folder, std::function<void()> wake, TransportClock clock)
     : clock_(clock),
       queue_(std::make_shared<Queue>(std::move(folder), std::move(wake))),
-      lock_(name_of_lock(boot_, queue_->folder.value())) {}
+      lock_(name_of(boot_, queue_->folder.value().inode())),
+      folder_(name_of(0, queue_->folder.value().birth())) {}
 
 // Times of different paces cannot be compared, so each pace counts as another boot.
 Uptime FolderDisk::uptime() const {
   const uint64_t pace = std::bit_cast<uint64_t>(clock_.slow_motion()) ^ std::bit_cast<uint64_t>(1.0);
-  return {boot_ ^ (pace << 1), paced(time_since_boot())};
+  return {boot_ ^ (pace << 1), clock_.from_real(Time(time_since_boot())).time_since_epoch()};
 }
 
 void FolderDisk::close() {
@@ -212,6 +216,24 @@ void FolderDisk::write(const std::string& file, size_t offset, std::vector<std::
   const auto job = std::make_shared<Job>(Job{file, offset, std::move(bytes), std::move(report)});
   const std::lock_guard lock(queue_->mutex);
   reads_.erase(file);
+  submit(job);
+}
+
+void FolderDisk::take_attempt(const std::string& own, const std::string& peer, Taken report) {
+  const auto taken = std::make_shared<Attempts>();
+  const auto job = std::make_shared<Job>(
+      Job{.file = own,
+          .report = [taken, report = std::move(report)](const std::optional<Error>& error) { report(error, *taken); },
+          .shared_work = [taken, own, peer] { *taken = take_attempt_in(own, peer); }});
+  const std::lock_guard lock(queue_->mutex);
+  submit(job);
+}
+
+void FolderDisk::check_attempt(const std::string& own, uint32_t attempt, Report report) {
+  const auto job = std::make_shared<Job>(Job{.file = own, .report = std::move(report), .shared_work = [own, attempt] {
+                                               require_latest_attempt(own, attempt);
+                                             }});
+  const std::lock_guard lock(queue_->mutex);
   submit(job);
 }
 

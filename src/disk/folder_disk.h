@@ -16,7 +16,7 @@
 
 namespace taketurns {
 
-class FolderDisk final : public Disk {
+class FolderDisk final : public Disk, private SharedFolders {
  public:
   /// Creates the folder if need be, and locks it. Throws Error(storage). `wake` is called from any thread when
   /// report_finished() has something to do. Its times pass at the pace of `clock`.
@@ -26,8 +26,9 @@ class FolderDisk final : public Disk {
   std::vector<std::byte> read(const std::string& file, Duration timeout) override;
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
   uint64_t lock() const override { return lock_; }
+  uint64_t folder() const override { return folder_; }
   Uptime uptime() const override;
-  Duration time_suspended() const override { return paced(time_suspended_since_boot()); }
+  SharedFolders& shared_folders() override { return *this; }
   /// Calls the reports of the writes that have ended.
   void report_finished();
 
@@ -46,7 +47,8 @@ class FolderDisk final : public Disk {
   struct Job;
   class Queue;
 
-  Duration paced(Duration real) const { return clock_.from_real(Time(real)).time_since_epoch(); }
+  void take_attempt(const std::string& own, const std::string& peer, Taken report) override;
+  void check_attempt(const std::string& own, uint32_t attempt, Report report) override;
 
   /// These three need the queue's lock.
   void submit(const std::shared_ptr<Job>& job);
@@ -58,6 +60,7 @@ class FolderDisk final : public Disk {
   const uint64_t boot_ = read_boot();
   const std::shared_ptr<Queue> queue_;  // The threads share it, and may outlive this object.
   const uint64_t lock_;
+  const uint64_t folder_;
   std::vector<std::jthread> threads_;
   std::map<std::string, std::shared_ptr<Job>> reads_;  // Reads that read() has not collected and no write has outdated.
 };

@@ -95,6 +95,14 @@ std::array<uint64_t, 2> StateFolder::inode() const {
   return {status.st_dev, status.st_ino};
 }
 
+std::array<uint64_t, 2> StateFolder::birth() const {
+  struct statx status {};
+  const bool is_known =
+      statx(folder_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) == 0 && (status.stx_mask & STATX_BTIME) != 0;
+  const auto time = std::chrono::seconds(status.stx_btime.tv_sec) + std::chrono::nanoseconds(status.stx_btime.tv_nsec);
+  return {inode()[1], is_known ? static_cast<uint64_t>(time.count()) : 0};
+}
+
 std::vector<std::byte> StateFolder::read(const std::string& file) {
   const Descriptor source(openat(folder_.get(), file.c_str(), O_RDONLY | O_CLOEXEC));
   if (!source && errno == ENOENT) return {};

@@ -19,8 +19,11 @@ class StateFolder {
   ~StateFolder();
 
   const std::filesystem::path& path() const { return path_; }
-  /// The numbers of the folder's device and inode.
+  /// The numbers of the folder's device and inode. The kernel gives them to no other file while a process has the
+  /// folder open, even if it has been removed.
   std::array<uint64_t, 2> inode() const;
+  /// The inode's number and the time at which it was made, which no copy keeps. The time is zero where it is not known.
+  std::array<uint64_t, 2> birth() const;
   /// Makes the file's present contents durable and returns them; nothing if it is missing.
   std::vector<std::byte> read(const std::string& file);
   /// Creates the file if need be, writes and syncs.

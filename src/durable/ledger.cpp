@@ -12,7 +12,6 @@ Ledger::Ledger(Disk* disk, std::string_view stream, std::string_view role, const
 void Ledger::save(const Cursor& place, bool finished, const Fence& fence) {
   assert(!finished || place.ended);
   const Credentials& own = fence.credentials();
-  has_unsaved_forgetting_ = false;
   CursorFile::save({.cursor = place,
                     .highest_epoch = own.highest_epoch,
                     .peer_epoch = own.peer_epoch,
@@ -21,27 +20,17 @@ void Ledger::save(const Cursor& place, bool finished, const Fence& fence) {
                     .peer = peer,
                     .is_in_doubt = is_in_doubt,
                     .holder = fence.holder(),
-                    .first_addresses = first_addresses,
                     .former_bytes = place.bytes < former_bytes_ ? former_bytes_ : 0,
                     .crc_bytes = crc_bytes,
                     .issuer = own.incarnation & Cursor::kMaxIssuer,
-                    .lock = own.epoch != 0 ? own.lock : wanted().lock,
-                    .earlier_issuer = own.predecessor,
                     .lent_digest = resumed.lent_digest,
-                    .source_version = source_version});
-}
-
-void Ledger::save_holder(const Fence& fence) {
-  if (has_unsaved_forgetting_) return;
-  SavedState state = wanted();
-  state.holder = fence.holder();
-  CursorFile::save(state);
+                    .source_version = source_version,
+                    .openings = own.origin.opening});
 }
 
 void Ledger::forget_digests() {
   former_bytes_ = bytes_ever_saved();
   forget_places();
-  has_unsaved_forgetting_ = true;
 }
 
 void Ledger::move_to(const Cursor& place, uint64_t its_crc_bytes) {

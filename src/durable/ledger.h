@@ -29,8 +29,6 @@ class Ledger : private CursorFile {
   uint64_t bytes_ever_saved() const { return std::max(wanted().cursor.bytes, former_bytes_); }
 
   void save(const Cursor& place, bool finished, const Fence& fence);
-  /// Saves what the fence knows of the holder, if it can leave the rest of the file as it is.
-  void save_holder(const Fence& fence);
   /// Keeps only the count of bytes, to detect a loss. The file keeps its cursor until the next save().
   void forget_digests();
   /// Prepares a save of the receiver's place, although nothing links it to this end's bytes.
@@ -42,11 +40,9 @@ class Ledger : private CursorFile {
   bool is_in_doubt = saved().is_in_doubt;
   uint64_t crc_bytes = resumed.crc_bytes;
   uint64_t source_version = saved() == SavedState{} ? kUnknownVersion : saved().source_version;
-  HostSet first_addresses = saved().first_addresses;
 
  private:
   uint64_t former_bytes_ = saved().former_bytes;
-  bool has_unsaved_forgetting_ = false;
 };
 
 }  // namespace taketurns

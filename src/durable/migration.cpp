@@ -23,12 +23,11 @@ std::vector<Cursor> read_places(Decoder& body) {
 StateCopy migrate_copy(uint64_t version, Decoder& header, Decoder& body) {
   StateCopy copy;
   SavedState& state = copy.state;
-  uint64_t label = 0;
   bool kept_crc = false;
-  uint64_t of_holder = 0;  // The holder is dropped, since a process of an earlier release can never attach again.
+  uint64_t unused = 0;  // The holder is dropped, since a process of an earlier release can never attach again.
   header(copy.writes, state.cursor, state.highest_epoch, state.peer_epoch, state.finished, state.identity,
-         state.peer.identity, label, state.peer.receiver_name, kept_crc, state.is_in_doubt, of_holder, of_holder,
-         state.peer.address, state.first_addresses, of_holder, state.former_bytes, of_holder);
+         state.peer.identity, unused, state.peer.dialled, kept_crc, state.is_in_doubt, unused, unused, unused, unused,
+         unused, state.former_bytes, unused);
   header.require(state.is_possible());
   if (version == 2) copy.places = read_places(body);
   if (version == 1 || kept_crc) {

@@ -34,9 +34,4 @@ Duration time_since_boot() {
   return std::chrono::seconds(up.tv_sec) + std::chrono::nanoseconds(up.tv_nsec);
 }
 
-Duration time_suspended_since_boot() {
-  const Duration up = time_since_boot();
-  return up - std::chrono::steady_clock::now().time_since_epoch();
-}
-
 }  // namespace taketurns

@@ -8,7 +8,5 @@ namespace taketurns {
 /// process has.
 uint64_t read_boot();
 Duration time_since_boot();
-/// As Disk::time_suspended().
-Duration time_suspended_since_boot();
 
 }  // namespace taketurns

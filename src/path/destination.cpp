@@ -17,9 +17,6 @@ constexpr std::pair<Duration, Duration> kAttemptTime{250ms, 1s};
 constexpr Duration kKeepAddressFor = 1s;
 // A responder that the name has already led to is doubted only for this long.
 constexpr Duration kPatienceWithKnownResponder = 1s;
-// A tour waits this long at an address that does not answer.
-constexpr Duration kVisitTime = 500ms;
-constexpr Duration kTimeToLeaveAStandby = 2500ms;
 // A responder that the name still lists gets this long to answer before another is taken: two of its heartbeats.
 constexpr Duration kHeadStart = 250ms;
 // A host may have several addresses, so the one in use gets this long to answer before an invitation is followed.
@@ -59,16 +56,8 @@ void Destination::on_answered(const Address& address) {
   if (!silent_since_ && answered_ == address && (!given_ || address_ == address)) return;
   // Whatever silenced the peer may have taken the query too, and a resolver repeats that only after seconds.
   if (silent_since_ && name_.last_began() >= *silent_since_) name_.drop_lookup();
-  if (doubts_while_silent()) doubted_at_ = clock_.now();
-  earlier_silence_ += present_silence();
-  if (silent_since_ && is_visiting() && answered_ != address) tour_.strike_off(answered_);
   silent_since_.reset();
   if (std::exchange(answered_, address) != address) tries_others_until_ = Time::min();
-  tour_.on_answered(address);
-  if (tour_.is_under_way()) {
-    next_move_ = clock_.now() + time_for_stop();  // What the search has tried during a silence was no visit.
-    search_.set_now();
-  }
   if (!is_searching() && std::exchange(address_, address) != address) on_moved_();
 }
 
@@ -80,25 +69,15 @@ void Destination::on_new_responder(const Address& address, uint64_t identity) {
     if (seen.address == address && seen.responder == identity) responder_since_ = seen.since;
     return seen.address == address || !name_.lists(seen.address);
   });
-  if (has_name()) sightings_.push_back({address, identity, responder_since_});
-}
-
-Duration Destination::time_absent() const {
-  return (clock_.now() - clock_.awake()) + earlier_silence_ + present_silence();
-}
-
-// A standby's silence says nothing of the peer until the search has had time to leave it.
-Duration Destination::present_silence() const {
-  const Duration silence = clock_.now() - silent_since_.value_or(clock_.now());
-  return is_visiting() && silence < kTimeToLeaveAStandby ? Duration{} : silence;
+  if (!name_.empty()) sightings_.push_back({address, identity, responder_since_});
 }
 
 bool Destination::vouches(Time opened, Duration patience) {
   if (name_.empty()) return true;
   const Time now = clock_.now();
   const Duration interval = is_confirmed() ? kLookupInterval.second : kLookupInterval.first;
-  if (!name_.is_being_looked_up() && (name_.last_began() < std::max(responder_since_, doubted_at_) ||
-                                      name_.last_ended() < opened || name_.last_ended() <= now - interval)) {
+  if (!name_.is_being_looked_up() &&
+      (name_.last_began() < responder_since_ || name_.last_ended() < opened || name_.last_ended() <= now - interval)) {
     next_lookup_ = now;
     take_lookup(now);
     search_.set_now();
@@ -107,41 +86,12 @@ bool Destination::vouches(Time opened, Duration patience) {
     if (std::exchange(stream_waits_until_, now + kLookupInterval.second) <= now) search_.set_now();
     return false;
   }
-  if (doubts_while_silent()) return false;
-  if (is_visiting()) return true;  // Only inquiries are made there.
-  if (name_.asked_as_of() < doubted_at_ && now - doubted_at_ < patience) return false;
-  if (tour_.is_owed()) begin_tour();
-  if (tour_.is_under_way() && !is_visiting()) return false;
   if (!is_confirmed()) return !name_.is_unknown() && now - responder_since_ >= patience;
   return name_.last_ended() >= opened || now - name_.last_began() >= std::min(patience, kPatienceWithKnownResponder);
 }
 
-// If the return fails, the last standby gets the streams. So the receiver has as long as in any other silence.
-Duration Destination::time_for_stop() const {
-  return tour_.ends_at(address_) ? kKeepAddressFor + kHeadStart : kVisitTime;
-}
-
-void Destination::begin_tour() {
-  const std::optional<Address> first = tour_.begin();
-  if (!first || silent_since_ || is_visiting()) return;
-  address_ = first;
-  next_move_ = clock_.now() + kVisitTime;
-  search_.set_now();
-  on_moved_();
-}
-
-// The present address has had its time. An outage of this host does not count, since the session is silent then.
-void Destination::continue_tour(Time now) {
-  const std::optional<Address> next = tour_.go_on(address_, answered_);
-  address_ = next ? next : answered_;
-  if (next) next_move_ = now + time_for_stop();
-}
-
 void Destination::on_same_responder(const Address& address) {
   if (may_lead_to_another(address)) aliases_.push_back(address);
-  if (!tour_.is_under_way() || address_ != address) return;
-  next_move_ = clock_.now();
-  search_.set_now();
 }
 
 bool Destination::may_lead_to_another(const Address& address) const {
@@ -149,7 +99,7 @@ bool Destination::may_lead_to_another(const Address& address) const {
 }
 
 void Destination::try_others(Duration time) {
-  if (name_.addresses().size() < 2) return;
+  if (!has_others()) return;
   tries_others_until_ = clock_.now() + time;
   search_.set_now();
 }
@@ -181,8 +131,7 @@ void Destination::return_to_fallback() {
 }
 
 bool Destination::is_searching() const {
-  return silent_since_ || (tour_.is_under_way() && !tour_.has_yet_to_visit(answered_)) ||
-         clock_.now() < (name_.lists(answered_) ? tries_others_until_ : stream_waits_until_);
+  return silent_since_ || clock_.now() < (name_.lists(answered_) ? tries_others_until_ : stream_waits_until_);
 }
 
 void Destination::search() {
@@ -207,13 +156,11 @@ void Destination::take_lookup(Time now) {
     poll_interval_ = kPollInterval.first;
   }
   if (!name_.take_result(now)) return;
-  tour_.on_lookup();
   next_lookup_ = now + lookup_interval_;
   lookup_interval_ = std::min(2 * lookup_interval_, kLookupInterval.second);
 }
 
 void Destination::try_next_address(Time now) {
-  if (tour_.is_under_way() && !silent_since_) return continue_tour(now);
   auto next = std::ranges::find(name_.addresses(), address_);
   if (next != name_.addresses().end() && ++next == name_.addresses().end()) {
     attempt_time_ = std::min(2 * attempt_time_, kAttemptTime.second);

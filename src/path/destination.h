@@ -1,6 +1,6 @@
 #pragma once
 
-#include "path/tour.h"
+#include "path/peer_name.h"
 #include "platform/timer.h"
 
 namespace taketurns {
@@ -30,27 +30,15 @@ class Destination {
   /// Call this before on_answered() if the session is with another endpoint than the last one.
   void on_new_responder(const Address& address, uint64_t identity);
 
-  /// The same responder is back after a long absence. The name vouches for it once a new lookup has ended.
-  void doubt() { doubted_at_ = clock_.now(); }
-  /// The total time for which this process has been frozen, or its peer silent.
-  Duration time_absent() const;
-  /// After that lookup, each of the name's other addresses is visited first, since a standby may have taken over.
-  /// The flow stays with one that answers until try_others(). A tour that is under way serves, unless it began at
-  /// or before the time_absent() `stale`.
-  void visit_others(Duration stale) { tour_.owe(answered_, time_absent(), stale); }
   /// The session's own responder has answered at this address, so no standby is there.
   void on_same_responder(const Address& address);
   /// Whether the name lists this address, and the session's responder is not known to be there.
   bool may_lead_to_another(const Address& address) const;
-  /// Whether the session has left a responder that still answers, for such a visit.
-  bool is_visiting() const { return tour_.is_away_at(answered_); }
 
   /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
   /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
   bool vouches(Time opened, Duration patience);
-  bool has_name() const { return !name_.empty(); }
-  /// Whether a lookup has listed the session's address since its responder first answered, if there is a name.
-  bool is_confirmed() const { return name_.addresses_as_of() >= responder_since_ || !has_name(); }
+  bool has_others() const { return name_.addresses().size() > 1; }
   /// The session's endpoint answers none of the streams, so another of the name's addresses may be the peer's. They
   /// are tried for `time`, or until stay().
   void try_others(Duration time);
@@ -76,13 +64,8 @@ class Destination {
     Time since;
   };
 
-  /// The outage goes on, and may spoil a lookup too. So the doubt counts from its end.
-  bool doubts_while_silent() const { return silent_since_ && doubted_at_ >= *silent_since_; }
-  Duration present_silence() const;
-  /// How long a tour waits for an answer at address().
-  Duration time_for_stop() const;
-  void begin_tour();
-  void continue_tour(Time now);
+  /// Whether a lookup has listed the session's address since its responder first answered.
+  bool is_confirmed() const { return name_.addresses_as_of() >= responder_since_; }
   bool is_searching() const;
   void search();
   void take_lookup(Time now);
@@ -99,12 +82,9 @@ class Destination {
   std::function<void()> on_moved_;
   std::optional<Time> silent_since_;
   Time responder_since_ = Time::min();  // Only a lookup that began since then speaks of the session's responder.
-  Time doubted_at_ = Time::min();
   Time stream_waits_until_ = Time::min();
   Time tries_others_until_ = Time::min();
-  Tour tour_{name_};
   std::vector<Sighting> sightings_;
-  Duration earlier_silence_{};
   std::optional<Time> stranger_since_;  // At address().
   Duration poll_interval_{};
   Duration lookup_interval_{};

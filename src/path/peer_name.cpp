@@ -40,7 +40,6 @@ bool PeerName::take_result(Time now) {
     is_unknown_ |= dynamic_cast<const UnknownName*>(&error) != nullptr;
   }
   last_ended_ = now;
-  asked_as_of_ = last_began_;
   return true;
 }
 

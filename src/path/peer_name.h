@@ -27,8 +27,6 @@ class PeerName {
   bool is_being_looked_up() const { return lookup_.valid(); }
   Time last_began() const { return last_began_; }
   Time last_ended() const { return last_ended_; }
-  /// When the last lookup that has ended began.
-  Time asked_as_of() const { return asked_as_of_; }
   /// When the lookup that gave the addresses began.
   Time addresses_as_of() const { return addresses_as_of_; }
 
@@ -45,7 +43,6 @@ class PeerName {
   int lookups_ = 0;
   Time last_began_ = Time::min();
   Time last_ended_ = Time::min();
-  Time asked_as_of_ = Time::min();
   Time addresses_as_of_ = Time::min();
   std::string failure_;
   bool is_unknown_ = false;

@@ -101,8 +101,6 @@ class Network {
   }
   /// Whether this is an address of the endpoint's own listening port.
   virtual bool listens_at(const Address& /*address*/) const { return false; }
-  /// All such addresses that other hosts can use.
-  virtual std::vector<Address> own_addresses() const { return {}; }
   /// As Statistics::warnings.
   virtual std::vector<std::string> warnings() const { return {}; }
   /// How much may wait unread at this end before datagrams are dropped.
@@ -161,6 +159,26 @@ struct Uptime {
   bool operator==(const Uptime&) const = default;
 };
 
+/// Folders that several hosts share, each of which counts the attempts of one end of a stream. The reports are called
+/// as those of Disk::write() are.
+class SharedFolders {
+ public:
+  struct Attempts {
+    uint32_t own = 0;
+    uint32_t peer = 0;  // The latest, or zero.
+  };
+  using Taken = std::function<void(const std::optional<Error>&, Attempts)>;
+
+  /// Takes the next number in `own`, which no other process gets.
+  virtual void take_attempt(const std::string& own, const std::string& peer, Taken report) = 0;
+  /// Reports Error(fenced) if a later one has been taken.
+  virtual void check_attempt(const std::string& own, uint32_t attempt,
+                             std::function<void(std::optional<Error>)> report) = 0;
+
+ protected:
+  ~SharedFolders() = default;
+};
+
 /// A folder of small files. A crash may lose or tear any write that has not reported.
 class Disk {
  public:
@@ -176,10 +194,12 @@ class Disk {
   /// Names the exclusive lock that this process has on the folder, and is not zero. No two live processes give the same
   /// name, so a copy of the folder has another.
   virtual uint64_t lock() const = 0;
+  /// Names the folder itself, and is not zero. It outlasts a reboot. A copy has another name, unless it is a clone of
+  /// the whole disk.
+  virtual uint64_t folder() const = 0;
   /// This goes on while the host is suspended, which the core's clock does not.
   virtual Uptime uptime() const = 0;
-  /// How much of that time the host was suspended. A reading may fall short, by as long as it takes.
-  virtual Duration time_suspended() const = 0;
+  virtual SharedFolders& shared_folders() = 0;
 };
 
 struct Platform {

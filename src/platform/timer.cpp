@@ -7,7 +7,6 @@ namespace taketurns {
 namespace {
 
 constexpr Duration kMinFreeze = std::chrono::milliseconds(250);
-constexpr Duration kLightSleep = std::chrono::milliseconds(50);
 constexpr int kLatenessSmoothing = 16;
 // Each level of the heap that an entry crosses writes to another stream's memory, so a wide heap suits many streams.
 constexpr size_t kChildren = 4;
@@ -41,7 +40,6 @@ bool Clock::note_freeze(Time now) {
   const Time due = std::min(wake_by_, std::max(next_due(), last_served_));
   if (now - kMinFreeze <= due || now < now_) return false;
   frozen_ += now - std::max(due, now_);
-  freezes_ = {freezes_.at_most + (now - std::max(last_served_, freezes_.last_ended)), now - last_served_, now};
   return true;
 }
 
@@ -55,7 +53,7 @@ void Clock::run_due() {
 }
 
 Time Clock::sleep() {
-  const Time due = std::min(next_due(), now_ < sleeps_lightly_until_ ? now_ + kLightSleep : kNever);
+  const Time due = next_due();
   asleep_ = due > now_;
   wake_by_ = std::max(due, now_);
   return wake_by_;

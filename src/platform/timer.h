@@ -14,12 +14,6 @@ class Timer;
 /// An endpoint's present time, and its timers in the order that they are due.
 class Clock {
  public:
-  struct Freezes {
-    Duration at_most{};  // Their sum, if each began when the process was last seen to run.
-    Duration last{};
-    Time last_ended = Time::min();
-  };
-
   explicit Clock(Time now) : now_(now), last_served_(now) {}
   Clock(const Clock&) = delete;
   /// A timer may outlive it, and must then only be destroyed.
@@ -29,7 +23,6 @@ class Clock {
   /// The current time minus all the time that this process was frozen. Timeouts use it, so that a pause of this process
   /// is never blamed on a peer.
   Time awake() const { return now_ - frozen_; }
-  const Freezes& freezes() const { return freezes_; }
   /// How late timers have lately been run.
   Duration lateness() const { return lateness_; }
   /// The longest recent absence, which is a time when the thread had work due but was not running.
@@ -40,10 +33,6 @@ class Clock {
   Duration patience() const { return overload_.patience(now_); }
 
   Time next_due() const { return heap_.empty() ? kNever : heap_.front().due; }
-
-  /// A freeze shows only from the time that a timer is due. Until `time`, sleep() is kept short, so that little is
-  /// missed.
-  void notice_short_freezes_until(Time time) { sleeps_lightly_until_ = std::max(sleeps_lightly_until_, time); }
 
   void advance(Time now);
   /// The same for a caller that will not run the timers. Work that stays due counts as a freeze, however often it
@@ -72,10 +61,8 @@ class Clock {
   Time now_;
   Time last_served_;
   Time wake_by_ = kNever;
-  Time sleeps_lightly_until_ = Time::min();
   bool asleep_ = false;
   Duration frozen_{};
-  Freezes freezes_;
   Duration lateness_{};
   Absences absences_;
   Overload overload_;

@@ -20,8 +20,6 @@ constexpr Duration kUnusedLife = 5s;
 constexpr Duration kMaxWaitForName = 8s;
 // If no stream has had an Answer for this long, the name's other addresses are tried.
 constexpr Duration kNameReviewInterval = 1s;
-// A visit ends after this long if its session is being answered, since its inquiries have then been heard.
-constexpr Duration kTimeForInquiries = 500ms;
 // The heartbeats of this many streams fill a few packets.
 constexpr uint32_t kStreamsInAHeartbeat = 64;
 
@@ -322,7 +320,7 @@ void OutboundFlow::begin(FlowSession& session, FlowTransport transport, const No
   hello_schedule_.reset();
   if (std::exchange(responder_, responder) != responder) destination_.on_new_responder(session.peer(), responder);
   destination_.on_answered(session.peer());
-  next_review_ = context_.clock.now() + (destination_.is_visiting() ? kTimeForInquiries : kNameReviewInterval);
+  next_review_ = context_.clock.now() + kNameReviewInterval;
   outboxes_.for_each([](Outbox& outbox) { outbox.on_new_session(); });
   closed_senders_.repeat_soon();
   if (!unanswered_note_.empty()) send_note(asked_, std::exchange(unanswered_note_, {}));

@@ -30,8 +30,6 @@ class OutboundFlow final : public StreamFlow {
     return session_ ? session_->blocked_for(lost) : Duration{};
   }
   bool may_offer(Duration age, Duration patience) override;
-  void doubt_name() override { destination_.doubt(); }
-  void visit_standbys(Duration stale) override { destination_.visit_others(stale); }
   /// Whether this is the flow's own Hello, which something at the peer's address has sent back.
   bool is_echo(const HandshakePacket& hello, const Address& from) const;
   /// Whether this endpoint has answered a Hello of its own that was meant for another.

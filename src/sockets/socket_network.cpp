@@ -230,20 +230,6 @@ bool SocketNetwork::listens_at(const Address& address) const {
   return address == own || (address.port == own.port && is_wildcard(own) && is_on_this_host(address));
 }
 
-std::vector<Address> SocketNetwork::own_addresses() const {
-  const Address own = socket().address();
-  if (!is_wildcard(own)) return {own};
-  const NetlinkSocketUse use = egress_.asking();
-  std::vector<Address> all;
-  const bool takes_all = !nics_ || is_wildcard(listen_);
-  for (const auto& [interface, address] : interface_addresses()) {
-    const bool is_heard =
-        (address.is_ipv4() || !own.is_ipv4() || nics_) && (takes_all || nics_->nic_at(address) != kAnyNic);
-    if (address.zone == 0 && is_heard) all.push_back(address.with_port(own.port));
-  }
-  return all;
-}
-
 std::vector<std::string> SocketNetwork::warnings() const {
   constexpr Bytes kAmpleBuffer{4'000'000};
   std::vector<std::string> all = nics_ ? nics_->warnings() : std::vector<std::string>();

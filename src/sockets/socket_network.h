@@ -64,7 +64,6 @@ class SocketNetwork final : public Network {
   bool exceeded_mtu() const override { return exceeded_mtu_; }
   std::future<std::vector<Address>> look_up(const std::string& name) override { return resolver_.look_up(name); }
   bool listens_at(const Address& address) const override;
-  std::vector<Address> own_addresses() const override;
   std::vector<std::string> warnings() const override;
   Bytes receive_capacity() const override { return socket().receive_capacity(); }
   uint32_t overflows() const override { return socket().overflows(); }

@@ -10,8 +10,6 @@
 namespace taketurns {
 namespace {
 
-// A sender that is up attaches within this time, and need not wait for an extra save.
-constexpr Duration kFirstWait = std::chrono::milliseconds(100);
 // A receiver asks for its Offer once it has fewer of a sender's rounds left than this, since Offers can be lost.
 constexpr int kRoundsToSpare = 4;
 
@@ -46,9 +44,8 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
     committed_ends_ =
         std::make_unique<MessageEnds>(context.disk, name_, ledger_.history(), ledger_.resumed.start, timeout_);
   }
-  if (durable_ && ledger_.resumed.start == Cursor{} && ledger_.saved() == SavedState{})
-    first_wait_.set(context.clock.now() + kFirstWait);
   predecessor_ = context.closed_receivers.take(name_);
+  take_attempt([] {});
   context.inboxes.emplace(name_, this);
 }
 
@@ -198,15 +195,14 @@ void Inbox::on_progress(const Progress& progress) {
   last_arrival_ = context_.clock.awake();
   stop_telling();
   if (const std::optional<Reset> failure = reset_for(binding_)) return send_failure(*failure);
-  if (answered_at_ && progress.age_at_answer > Duration{})
-    fence_.note_holders_age(*answered_at_, progress.age_at_answer);
-  follow_stamps(progress);
-  if (progress.receiver_epoch == 0 || (fence_.awaits_expiry() && !answer_.committed.ended)) {
-    if (fence_.awaits_expiry()) save_holder();
+  // A sender that has not saved this end's epoch could forget it, and would then keep no successor waiting.
+  if (progress.receiver_epoch == 0) {
     note_held_back();
     on_opening_heartbeat(progress.waiting.read());
     return send_keepalive();
   }
+  follow_echo(progress.echo);
+  fence_.confirm_holder();
   answer_accepted_ = true;
   replayed_ = progress.replayed;
   impasse_ = progress.impasse;
@@ -227,12 +223,22 @@ void Inbox::on_progress(const Progress& progress) {
   owe_status({});
 }
 
-// A sender that has not saved this end's epoch could forget it, and would then keep no successor waiting.
-void Inbox::follow_stamps(const Progress& progress) {
-  fence_.on_heartbeat(progress.stamps);
-  if (progress.receiver_epoch == 0) return;
+// A sender that was replaced too would echo for ever. So with a shared folder, that must also show no successor.
+void Inbox::follow_echo(Duration echo) {
+  if (!guard_) return renew_lease(echo);
+  last_echo_ = echo;
+  if (!lease_.would_gain_by(echo) || std::exchange(is_checking_attempt_, true)) return;
+  guard_->check([this, echo](const std::optional<Error>& error) {
+    is_checking_attempt_ = false;
+    if (error) return fail(error->code(), error->what());
+    renew_lease(echo);
+    if (last_echo_ > echo) follow_echo(last_echo_);
+  });
+}
+
+void Inbox::renew_lease(Duration echo) {
   if (reassembly_.has_message() && !has_message()) notify();
-  fence_.renew_lease(progress.stamps.echoed);
+  lease_.renew(echo);
 }
 
 // Only a wait for a message depends on the sending application. One for a commit's acknowledgement ends by itself.
@@ -292,7 +298,7 @@ std::optional<Status> Inbox::take_status() {
                 wants_more(),
                 blocked_send(),
                 liveness_.rest_left(),
-                fence_.lease().take_stamps()};
+                lease_.stamp()};
 }
 
 std::optional<Cursor> Inbox::replayed_place() const {

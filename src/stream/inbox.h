@@ -30,7 +30,7 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   bool relocate(const Relocation& relocation) override { return reassembly_.relocate(relocation); }
   Bytes arrived() const override { return reassembly_.arrived(); }
   std::optional<Message> receive() override;
-  bool has_message() const override { return reassembly_.has_message() && fence_.lease().holds(); }
+  bool has_message() const override { return reassembly_.has_message() && lease_.holds(); }
   void commit(const Cursor& end) override;
   void hurry_commits() override { owe_status({}); }
   bool is_asleep() const override { return may_sleep(); }
@@ -69,13 +69,10 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   Impasse impasse() const override { return impasse_; }
 
   bool admit(InboxTable& session, const Offer& offer);
-  /// Whether the sender may go on with this end, in case the state here does not name it.
-  Tenure tenure_of(const Offer& offer) const;
   bool is_stranger(const Offer& offer) const;
-  /// Why this receiver may be another worker than the one that the sender's name stands for, or nothing.
-  std::string_view doubt_about_name(const Offer& offer) const;
+  /// Whether the sender last dealt with another state here, and nothing says that this one replaces it.
+  bool is_new_to(const Offer& offer) const;
   void leave_last_words();
-  void save_first_addresses();
   void save_commit();
   bool can_answer() const {
     return is_position_confirmed_ && has_saved_itself() && settled_epoch() == fence_.credentials().peer_epoch;
@@ -94,10 +91,14 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   void send_failure(const Reset& failure);
   void detach();
   void assert_invariants() const;
-  void follow_stamps(const Progress& progress);
+  void follow_echo(Duration echo);
+  void renew_lease(Duration echo);
   void follow_rest(const Progress& progress);
   void owe_status(Duration within);
 
+  Lease lease_{durable_ ? &context_.disk : nullptr};
+  Duration last_echo_{};
+  bool is_checking_attempt_ = false;
   Reassembly reassembly_;
   Ring<Cursor> uncommitted_;                     // The ends of the messages handed over since the last commit.
   std::unique_ptr<MessageEnds> committed_ends_;  // This is null if the stream is ephemeral.
@@ -118,15 +119,14 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   InboxTable* session_ = nullptr;
   Binding binding_;
   std::optional<Address> last_peer_;
-  Answer answer_;  // The position at the time of attaching, from which the sender resumes however late it hears.
-  std::optional<Time> answered_at_;  // This is on the clock of the fence.
-  bool answer_accepted_ = false;     // The sender has accepted the answer.
+  Answer answer_;       // The position at the time of attaching, from which the sender resumes however late it hears.
+  Time sender_opened_;  // It seems later by the delay of its Offer.
+  bool answer_accepted_ = false;  // The sender has accepted the answer.
   bool caller_continues_posts_ = false;
   bool status_owed_ = false;
   Credit announced_;
   std::unique_ptr<ClosedReceivers::Failure> predecessor_;  // That of the last of this name to have a sender.
   uint64_t replayed_ = 0;                                  // The sender's latest Progress::replayed.
-  Timer first_wait_{context_.clock, [this] { save_first_addresses(); }};
 };
 
 }  // namespace taketurns

@@ -10,7 +10,7 @@ Liveness::~Liveness() {
 
 void Liveness::on_heartbeat(Duration unheard) {
   deaf_since_.reset();
-  last_served_ = last_heard_ = clock_.awake() - unheard;
+  last_heard_ = clock_.awake() - unheard;
 }
 
 Duration Liveness::on_deaf_heartbeat() {
@@ -29,7 +29,7 @@ void Liveness::rest(SessionWatch& session, SessionWatch::Member& stream, Duratio
 
 void Liveness::end_rest() {
   if (!rest_) return;
-  last_served_ = last_heard_ = std::max(last_heard_, last_vouched_for());
+  last_heard_ = std::max(last_heard_, last_vouched_for());
   rest_->session->remove(rest_->place);
   rest_.reset();
 }

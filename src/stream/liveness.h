@@ -21,11 +21,6 @@ class Liveness {
   /// The part of any silence that counts toward the timeout.
   Duration unexcused(Duration silence) const { return std::min(silence, clock_.awake() - excused_until_); }
   void excuse_silence() { excused_until_ = clock_.awake(); }
-  void excuse_silence_once() {
-    if (excused_until_ <= last_vouched_for()) excuse_silence();
-  }
-  /// As silence(), but without opening heartbeats, which may be a standby's own.
-  Duration unserved() const { return rest_ ? silence() : clock_.awake() - last_served_; }
 
   void on_opening_heartbeat() { last_heard_ = clock_.awake(); }
   /// The peer has not had what this end sends for the time `unheard`, which counts as silence.
@@ -55,7 +50,6 @@ class Liveness {
 
   const Clock& clock_;
   Time last_heard_ = clock_.awake();
-  Time last_served_ = last_heard_;
   Time excused_until_ = last_heard_;
   std::optional<Rest> rest_;
   std::optional<Time> deaf_since_;

@@ -31,7 +31,8 @@ Outbox::Outbox(Context& context, StreamFlow& flow, std::string name, const Sende
       early_request_timer_(context.clock, [this] { send_request(); }),
       digest_timer_(context.clock, [this] { continue_digest(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
-  if (has_another_receiver()) fence_.disregard_holder(!saved().ended || ledger_.is_in_doubt);
+  if (has_another_receiver()) fence_.disregard_holder();
+  if (saved().ended && !ledger_.is_in_doubt) fence_.discharge_holder();
   if (ledger_.crc_bytes != ledger_.saved().crc_bytes) forget_digests();
   check_source_before(queue_.base());
   binding_ = flow.add(*this);
@@ -39,6 +40,7 @@ Outbox::Outbox(Context& context, StreamFlow& flow, std::string name, const Sende
     context.outboxes.emplace(name_, this);
     on_queue_changed();
     request_soon();
+    take_attempt([this] { request_soon(); });
   } catch (...) {
     unregister({});
     throw;
@@ -109,7 +111,7 @@ void Outbox::enqueue(Payload message, bool is_end) {
   if (handed_over() >= queue_.end().messages) unread_since_ = context_.clock.awake();
   if (heartbeat_slack_ > Duration{} || !has_answer()) request_timer_.set_by(context_.clock.now() + kHeartbeat);
   queue_.push(std::move(message), is_end);
-  if (is_resting() || (has_answer() && fence_.lease().owes_echo())) request_soon();
+  if (is_resting() || (has_answer() && echo_.is_owed())) request_soon();
   on_more_queued();
 }
 

@@ -105,10 +105,8 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   bool is_replaying() const { return attachment_ == Attachment::answered && !seek_request_; }
   /// Whether the saved peer was reached by the name that this incarnation was opened with.
   bool knows_receiver() const;
-  /// As KnownPeer::address, for the flow's session.
-  uint32_t address_checksum() const;
   /// State format 1 named no receiver, so the first that is named after it is taken for the same.
-  bool has_another_receiver() const { return ledger_.peer.receiver_name != 0 && !knows_receiver(); }
+  bool has_another_receiver() const { return ledger_.peer.dialled != 0 && !knows_receiver(); }
   /// Whether a receiver has acknowledged the end to this very incarnation.
   bool has_delivered_end() const {
     return acknowledged_.ended && last_verified_commit_ && last_verified_commit_->ended;
@@ -125,11 +123,7 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
 
   // outbox_attachment.cpp attaches to a receiver, and takes its frames.
   void rebind();
-  /// If this end has lost its lease, has the name resolved again before the next Offer, and returns true.
-  bool doubts_name();
-  void renew_stale_doubt();
   bool is_at_a_standby() const;
-  void inquire();
   bool admit(const Answer& answer);
   void on_detached_when_over(const Detached& detached);
   void fail_at_new_peer(const Cursor& committed);
@@ -218,8 +212,6 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
 
   uint64_t responder_ = 0;  // The identity of the endpoint that answered last.
   std::optional<Address> attached_at_;
-  // Destination::time_absent() when it heard its receiver again, and asked for a tour. Each Answer clears it.
-  std::optional<Duration> absent_at_doubt_;
   bool was_invited_elsewhere_ = false;
   std::optional<Address> misdirection_;
   std::optional<Error> reported_failure_;  // The receiver's Reset.
@@ -232,10 +224,8 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   Cursor reported_commit_;                 // The latest verified commit that is saved here. Progress frames carry it.
   bool receiver_has_saved_bytes_ = false;  // It is known to have those up to this end's saved cursor.
   Credit credit_;
-  uint64_t refusal_time_ = 0;  // The last Detached::time in this session.
-  Time refusal_heard_;
-  std::optional<Time> offered_at_;  // This is on the clock of the fence.
-  Duration age_at_answer_{};
+  LeaseEcho echo_;
+  const Time opened_ = context_.clock.now();
 
   Timer request_timer_;
   Timer early_request_timer_;  // This sends a request early, unless a new commit is heard first.

@@ -6,13 +6,7 @@
 
 namespace taketurns {
 
-bool Outbox::knows_receiver() const { return ledger_.peer.receiver_name == flow_.peer_name(); }
-
-uint32_t Outbox::address_checksum() const {
-  const std::optional<Address> address = peer();
-  if (!durable_ || !flow_.destination().has_name() || !address) return 0;
-  return static_cast<uint32_t>(checksum_of_host(*address)) | 1;
-}
+bool Outbox::knows_receiver() const { return ledger_.peer.dialled == flow_.peer_name(); }
 
 // One invitation proves nothing, since the session may be with a process that has only just been replaced.
 void Outbox::on_invitation(const Address& from, uint64_t identity) {
@@ -24,12 +18,10 @@ void Outbox::on_invitation(const Address& from, uint64_t identity) {
 
 void Outbox::on_new_session() {
   was_refused_ = has_refused_receiver_ = false;
-  refusal_time_ = 0;
   if (!durable_ && attached_at_ && flow_.responder() != responder_) {
     refusal_.emplace(ErrorCode::peer_restarted,
                      "the receiver is silent, another process answers under its name, and the stream is ephemeral");
   }
-  doubts_name();
   rebind();
   request_soon();
 }
@@ -41,7 +33,6 @@ void Outbox::rebind() {
   attachment_ = Attachment::offered;
   reported_commit_ = verified_commit_ = {};
   credit_ = {};
-  offered_at_.reset();
   waits_.end_impasse();
   on_queue_changed();
 }
@@ -59,8 +50,7 @@ void Outbox::on_frame(const Answer& answer) {
   answer_ = answer;
   responder_ = flow_.responder();
   attached_at_ = peer();
-  absent_at_doubt_.reset();
-  age_at_answer_ = fence_.age();
+  echo_ = LeaseEcho(answer.stamp);
   linger_until_.reset();
   receiver_has_left_ = false;
   last_reached_ = context_.clock.awake();
@@ -69,8 +59,7 @@ void Outbox::on_frame(const Answer& answer) {
   watch_wait();
   if (!seekable_ && queue_.base().bytes < answer.crc_bytes && answer.committed.bytes >= ledger_.bytes_ever_saved())
     return fail_before_crc();
-  const KnownPeer before =
-      std::exchange(ledger_.peer, {answer.credentials.identity, flow_.peer_name(), address_checksum()});
+  const KnownPeer before = std::exchange(ledger_.peer, {answer.credentials.identity, flow_.peer_name()});
   take_position(before.identity == ledger_.peer.identity);
   on_queue_changed();
   request_soon();
@@ -78,19 +67,18 @@ void Outbox::on_frame(const Answer& answer) {
 
 bool Outbox::admit(const Answer& answer) {
   using Verdict = Fence::Verdict;
-  const Verdict verdict = admit_peer(answer.credentials, offered_at_);
+  const Verdict verdict = admit_peer(answer.credentials);
   if (verdict == Verdict::admitted) {
     has_refused_receiver_ = false;
-    if (offered_at_) fence_.note_holders_age(*offered_at_, answer.age_at_offer);
-    fence_.renew_lease(offered_at_.value_or(fence_.lease().opened()) - fence_.lease().opened());
+    fence_.confirm_holder();  // A receiver answers only once it has saved its state.
     return true;
   }
   if (const std::optional<Reset> refusal = reset_for(binding_, verdict)) {
     has_refused_receiver_ = true;
     send_reset(*refusal);
   }
-  const bool is_against_this_end = verdict == Verdict::superseded || verdict == Verdict::lapsed ||
-                                   verdict == Verdict::forgotten || verdict == Verdict::past_attempt;
+  const bool is_against_this_end =
+      verdict == Verdict::superseded || verdict == Verdict::past_attempt || verdict == Verdict::unproven;
   is_against_this_end ? stop_telling() : rebind();
   return false;
 }
@@ -100,14 +88,7 @@ void Outbox::on_frame(const Status& status) {
     if (state_ == StreamState::finished && status.finished) stop_telling();
     return;
   }
-  if (has_answer()) {
-    if (doubts_name()) {
-      rebind();
-      return request_soon();
-    }
-    fence_.on_heartbeat(status.stamps);
-    fence_.renew_lease(status.stamps.echoed);
-  }
+  if (has_answer()) echo_.on_stamp(status.stamp);
   const Waiting receiver = status.waiting.read();
   if (status.credit.messages_below == 0) {
     if (has_answer()) {
@@ -125,9 +106,8 @@ void Outbox::on_frame(const Status& status) {
   queue_.on_handed_over(handed_over);
   on_heartbeat(receiver, note_silence(status.silence));
   flow_.watch().on_heard(status.silence);
-  if (ledger_.wanted().holder.awaits_expiry && !fence_.awaits_expiry()) save_holder();
   await_next_heartbeat(status);
-  if (fence_.lease().owes_echo() && handed_over < queue_.end().messages) request_soon();
+  if (echo_.is_owed() && handed_over < queue_.end().messages) request_soon();
   follow_credit(status.credit);
   follow_commit(status.committed);
   if (status.replayed && is_replaying()) check_replay(*status.replayed);
@@ -137,25 +117,6 @@ void Outbox::on_frame(const Status& status) {
   watch_for_impasse(status, handed_over);
   if (status.finished && reported_commit_.ended) mark_finished();
   on_queue_changed();
-}
-
-// The receiver may have been away and replaced too. The two would vouch for each other, so only the name can tell.
-bool Outbox::doubts_name() {
-  if (!flow_.destination().has_name() || !fence_.lease().was_lost(liveness_.unserved())) return false;
-  if (absent_at_doubt_) return true;
-  flow_.doubt_name();
-  if (flow_.responder() != responder_) return true;
-  absent_at_doubt_ = flow_.destination().time_absent();
-  flow_.visit_standbys(*absent_at_doubt_ - kLease);
-  if (has_answer() || flow_.is_answered()) liveness_.excuse_silence();
-  return true;
-}
-
-// What the name and the standbys have said before another such absence counts for nothing.
-void Outbox::renew_stale_doubt() {
-  if (!absent_at_doubt_ || flow_.destination().time_absent() - *absent_at_doubt_ < kLease) return;
-  absent_at_doubt_.reset();
-  doubts_name();
 }
 
 // A Status shows life only as far as heartbeats and data get through to the receiver. Its silence includes any time for
@@ -174,7 +135,6 @@ Duration Outbox::blocked_for() const {
 void Outbox::on_frame(const Detached& detached) {
   using Cause = Detached::Cause;
   if (is_over()) return on_detached_when_over(detached);
-  if (has_answer()) doubts_name();
   if (!durable_ && has_answer() && detached.committed) follow_commit({*detached.committed});
   if (detached.committed) doubt_saved_end(*detached.committed);
   receiver_has_left_ |= has_answer() && detached.committed;
@@ -185,20 +145,19 @@ void Outbox::on_frame(const Detached& detached) {
   if (!durable_ && !is_over() && responder_ != 0 && responder_ != flow_.responder()) {
     return on_frame(Reset{binding_, static_cast<uint8_t>(ErrorCode::peer_restarted), kEphemeralPeerRestarted});
   }
-  if (detached.cause == Cause::new_peer) return fail_at_new_peer(detached.committed.value_or(Cursor{}));
-  if (!detached.reason.empty()) {
-    // It may be the right receiver after all.
-    peer_heard_ = true;
-    doubt_saved_end({});
-    refusal_.emplace(ErrorCode::peer_silent, fmt::format("the receiver there {}", detached.reason));
-  } else if (detached.cause == Cause::stranger) {
-    refusal_.emplace(ErrorCode::peer_silent, "the receiver there is not this stream's, and is known by another name");
+  if (detached.cause == Cause::new_peer && !flow_.destination().has_others())
+    return fail_at_new_peer(detached.committed.value_or(Cursor{}));
+  if (detached.cause == Cause::stranger) {
+    refusal_.emplace(
+        ErrorCode::peer_silent,
+        "the receiver there is not this stream's. It has another `receiver_name`, or is known by another name");
+  } else if (detached.cause == Cause::new_peer) {
+    refusal_.emplace(ErrorCode::fenced, fmt::format("the receiver says: {}", kNewReceiver));
+  } else if (detached.cause == Cause::unproven) {
+    refusal_.emplace(ErrorCode::fenced,
+                     "the receiver there is a new process on another folder, and needs a higher `attempt`");
   }
-  if (offered_at_ && detached.former_holders_age > Duration{})
-    fence_.note_former_holder(*offered_at_, detached.former_holders_age);
   was_refused_ |= !has_answer();
-  refusal_time_ = detached.time;
-  refusal_heard_ = context_.clock.awake();
   const bool news = has_answer() || detached.sender_epoch > fence_.credentials().highest_epoch;
   // An ephemeral sender is not fenced, because the receiver decides which sender it accepts.
   if (fence_.observe_epoch(detached.sender_epoch) && durable_ && detached.cause != Cause::foreign) {
@@ -229,7 +188,6 @@ void Outbox::on_frame(const Reset& reset) {
     mark_finished();
   } else if (!is_over()) {
     if (code == ErrorCode::aborted || code == ErrorCode::diverged) doubt_saved_end({});
-    may_have_no_successor_ = reset.may_have_no_successor;
     reported_failure_.emplace(code, std::string(reset.reason));
     fail_as_reported();
   }
@@ -239,7 +197,7 @@ void Outbox::on_frame(const Reset& reset) {
 void Outbox::fail_at_new_peer(const Cursor& committed) {
   peer_heard_ = true;
   if (is_before(committed, ledger_.wanted().cursor)) note_reported_loss();
-  on_frame(Reset{binding_, static_cast<uint8_t>(ErrorCode::fenced), describe_new_peer(), true});
+  on_frame(Reset{binding_, static_cast<uint8_t>(ErrorCode::fenced), kNewReceiver});
 }
 
 // The process may end as soon as the stream has failed, so a doubt is saved first.

@@ -82,7 +82,6 @@ void Outbox::request_soon() {
 
 // The flow's session is with another process than this stream's receiver, which may still run. The flow will go back.
 bool Outbox::is_at_a_standby() const {
-  if (flow_.destination().is_visiting()) return !absent_at_doubt_;
   return !durable_ && attached_at_ && flow_.responder() != responder_ &&
          flow_.destination().may_lead_to_another(*attached_at_);
 }
@@ -95,24 +94,23 @@ void Outbox::send_request() {
   linger();
   if (is_over() && !telling_until_) return;
   const Time now = context_.clock.now();
-  renew_stale_doubt();
-  const bool may_ask = has_answer() || (flow_.may_offer(fence_.age(), timeout_ / 4) && !is_at_a_standby());
-  // The receiver must not take the wait for the name for this end's silence. And only a request shows that a silent
-  // session works again.
-  const bool keeps_receiver_waiting = absent_at_doubt_ && flow_.responder() == responder_;
-  if (!may_ask && (keeps_receiver_waiting || !flow_.is_answered())) inquire();
+  const bool may_ask =
+      has_answer() || (flow_.may_offer(now - opened_, timeout_ / 4) && !is_at_a_standby() && !awaits_attempt());
   FrameWriter frames;
   if (may_ask && !has_answer()) {
     flow_.repeat_last_words(name_);  // Without them, the receiver would take this Offer for a restart.
     frames.add(offer());
-    offered_at_ = offered_at_.value_or(fence_.now());
   }
   if (const std::optional<Reset> failure = reset_for(binding_)) {
     frames.add(*failure);
   } else if (has_answer()) {
     frames.add(progress());
   }
-  if (may_ask) flow_.request(frames);
+  if (may_ask) {
+    flow_.request(frames);
+  } else if (!flow_.is_answered()) {
+    send_reset({});  // It is of no binding. Only a request shows that a silent session works again.
+  }
   awaits_status_ = true;
   retry_interval_ = std::min(std::max(2 * retry_interval_, flow_.reply_time()), kHeartbeat);
   // The retries of thousands of streams would themselves keep a busy peer from answering.
@@ -143,15 +141,6 @@ Time Outbox::own_step_within(Duration interval) const {
   const int64_t steps = (interval + kRestStep / 2) / kRestStep;
   const int64_t step = context_.clock.now().time_since_epoch() / kRestStep;
   return Time(kRestStep * (step + steps - (step + binding_.slot) % steps));
-}
-
-void Outbox::inquire() {
-  Offer inquiry = offer();
-  inquiry.is_inquiry = true;
-  FrameWriter frames;
-  frames.add(inquiry);
-  flow_.request(frames);
-  rebind();  // A binding is offered only once.
 }
 
 void Outbox::send_reset(const Reset& reset) {
@@ -186,24 +175,19 @@ void Outbox::prove_source_if_idle() {
 }
 
 Offer Outbox::offer() const {
-  const uint64_t last_address = ledger_.peer.address;
   return {.binding = binding_,
           .name = name_,
           .durable = durable_,
-          .credentials = fence_.present(),
-          .made_after =
-              refusal_time_ != 0 ? refusal_time_ + less_drift(context_.clock.awake() - refusal_heard_).count() : 0,
-          .receiver_name = durable_ ? flow_.peer_name() : 0,
+          .credentials = fence_.credentials(),
+          .receiver_name = receiver_name_,
+          .dialled = durable_ ? flow_.peer_name() : 0,
           .knows_receiver = durable_ && knows_receiver(),
           .acknowledged_bytes = ledger_.bytes_ever_saved(),
-          .name_is_unconfirmed = !flow_.destination().is_confirmed(),
-          .same_address = last_address != 0 && last_address == address_checksum() ? peer() : std::nullopt,
           .round = offer_round(),
-          .unserved = durable_ && !is_over() ? liveness_.unserved() : Duration{},
+          .age = context_.clock.now() - opened_,
           .seekable = seekable_,
           .source_version = source_version_,
-          .is_for_standby = ledger_.wanted().cursor == Cursor{} && peer() != attached_at_,
-          .is_inquiry = flow_.destination().is_visiting()};
+          .has_saved_itself = has_saved_itself()};
 }
 
 Progress Outbox::progress() {
@@ -217,12 +201,11 @@ Progress Outbox::progress() {
           .waiting = WaitReport::of(waiting()),
           .replayed = is_replaying() ? queue_.end().messages : 0,
           .impasse = impasse(),
-          .age_at_answer = credit_.messages_below == 0 ? age_at_answer_ : Duration{},
           .rest = wanted_rest(),
           .blocked = handed_over() >= queue_.end().messages && !queue_.end().ended
                          ? waits_.token(context_.clock.awake())
                          : WaitToken{},
-          .stamps = fence_.lease().take_stamps(),
+          .echo = echo_.take(),
           .awaits_commits = context_.clock.now() < awaits_commits_until_,
           .source_version = is_verified() && is_source_known() ? source_version_ : Ledger::kUnknownVersion};
 }

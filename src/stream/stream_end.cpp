@@ -7,16 +7,13 @@
 namespace taketurns {
 namespace {
 
-constexpr std::string_view kTakenOver =
-    "a later incarnation of this end has taken over. To replace that one, reopen the stream";
+constexpr std::string_view kTakenOver = "a later incarnation of this end has taken over";
 constexpr std::string_view kPastAttempt =
     "the peer knows of a later attempt of this end. To replace that one, open the stream with a higher `attempt`";
-constexpr std::string_view kLapse =
-    "this end was frozen while its peer was away, so a successor may have taken over. If it has none, reopen the "
-    "stream";
-
-// All of an endpoint's streams together confirm their silent holders at most once in this time, on average.
-constexpr Duration kConfirmationSpacing = std::chrono::milliseconds(5);
+constexpr std::string_view kUnproven =
+    "another process has held this end, and may still run. To replace it, open the stream with a higher `attempt`. Or "
+    "set `accepts_new_peer`, if each earlier process is dead";
+static_assert(kUnproven.size() <= Reset::kMaxReason);
 
 // Checks the options, and returns the disk that they call for.
 Disk* disk_for(Context& context, const std::string& name, const StreamOptions& options) {
@@ -27,7 +24,11 @@ Disk* disk_for(Context& context, const std::string& name, const StreamOptions& o
           fmt::format("a name has 1 to {} bytes", kMaxStreamNameLength));
   require(options.timeout > Duration{}, "the timeout must be positive");
   require(options.durable || !(options.resume_from || options.seekable), "only a durable stream can resume or seek");
-  require(options.durable || (options.attempt == 0 && options.peer_attempt == 0), "only a durable stream has attempts");
+  const bool counts_attempts = options.attempt != 0 || options.peer_attempt != 0;
+  require(options.durable || (!counts_attempts && options.attempts_folder.empty()),
+          "only a durable stream has attempts");
+  require(!counts_attempts || options.attempts_folder.empty(), "give either the attempts or a folder for them");
+  require(options.attempts_folder.find('\0') == std::string::npos, "a folder's name has no zero byte");
   require(is_possible(options.resume_from.value_or(Cursor{})), "no stream can have reached the cursor to resume from");
   require(!options.durable || context.platform.disk != nullptr, "a durable stream needs a state folder");
   return options.durable ? &context.disk : nullptr;
@@ -39,10 +40,10 @@ Credentials new_incarnation(Context& context, const SavedState& saved, const Str
   own.incarnation |= 1;
   own.identity = saved.identity != 0 || !options.durable ? saved.identity : own.incarnation;
   own.peer_identity = saved.peer.identity;
-  own.predecessor = saved.issuer;
-  own.earlier_predecessor = saved.earlier_issuer;
-  own.may_have_rival = options.attempt > 0 || (saved.lock != 0 && saved.lock != context.disk.lock());
-  own.attempt = options.attempt;
+  if (options.durable) own.origin = {context.disk.lock(), context.disk.folder(), saved.openings + 1, options.attempt};
+  own.accepts_new_peer = options.accepts_new_peer;
+  own.has_unknown_past = saved.peer_epoch == 0 && options.resume_from.value_or(Cursor{}).messages > 0 &&
+                         options.attempt == 0 && options.attempts_folder.empty();
   own.peer_attempt = options.peer_attempt;
   return own;
 }
@@ -55,15 +56,19 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       durable_(options.durable),
       seekable_(options.seekable),
       sleeps_when_idle_(options.sleeps_when_idle && !durable_),
+      receiver_name_(extend_crc(0, std::as_bytes(std::span(options.receiver_name)))),
       timeout_(timeout_of(options)),
       heartbeat_slack_(std::chrono::milliseconds(options.slow_heartbeat ? 1400
                                                  : sleeps_when_idle_    ? 600
                                                                         : 0)),
+      guard_(disk_for(context, name_, options) != nullptr && !options.attempts_folder.empty()
+                 ? std::make_unique<AttemptGuard>(context.disk, name_, role, options)
+                 : nullptr),
       ledger_(
-          disk_for(context, name_, options), name_, role, options.resume_from,
+          guard_ ? guard_.get() : disk_for(context, name_, options), name_, role, options.resume_from,
           [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
       fence_(new_incarnation(context, ledger_.saved(), options), ledger_.saved().holder, context.clock,
-             durable_ ? &context.disk : nullptr, timeout_, options.accepts_new_peer),
+             durable_ && role == "sender" ? &context.disk : nullptr),
       peer_role_(role == "sender" ? "receiver" : "sender"),
       watchdog_(context.clock, [this] { watch(); }),
       has_callback_(options.on_change != nullptr),
@@ -72,7 +77,6 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
         // The copy keeps the callback alive while it destroys this stream.
         if (has_callback_) context_.call_application(*std::shared_ptr(action));
       }) {
-  if (ledger_.saved().peer_epoch == 0 && options.resume_from.value_or(Cursor{}).messages > 0) fence_.presume_holder();
   watchdog_.set_now();
 }
 
@@ -85,6 +89,16 @@ std::optional<Reset> StreamEnd::reset_for(const Binding& binding) const {
   const bool gave_up = error_->code() == ErrorCode::peer_silent || error_->code() == ErrorCode::system;
   const ErrorCode code = gave_up ? ErrorCode::aborted : error_->code();
   return Reset{binding, static_cast<uint8_t>(code), *reason_for_peer_};
+}
+
+void StreamEnd::take_attempt(std::function<void()> then) {
+  if (!guard_ || is_over()) return;
+  write_began_ = context_.clock.awake();
+  guard_->take([this, then = std::move(then)](const std::optional<Error>& error, SharedFolders::Attempts attempts) {
+    if (error) return fail(error->code(), error->what());
+    fence_.set_attempts(attempts);
+    then();
+  });
 }
 
 void StreamEnd::notify() {
@@ -123,7 +137,6 @@ void StreamEnd::fail_alone(ErrorCode code, std::string_view cause) {
 }
 
 void StreamEnd::fail(const Reset& reset) {
-  may_have_no_successor_ |= reset.may_have_no_successor && !is_over();
   fail_alone(static_cast<ErrorCode>(reset.code), fmt::format("the {} says: {}", peer_role_, reset.reason));
 }
 
@@ -138,43 +151,19 @@ void StreamEnd::fail_with_endpoint(const Error& cause) noexcept {
   if (observer_) observer_();  // The observer is called directly, since timers may never run again.
 }
 
-Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, std::optional<Time> made_after, uint64_t floor) {
-  const Fence::Verdict verdict = fence_.admit(peer, made_after, floor);
+Fence::Verdict StreamEnd::admit_peer(const Credentials& peer, uint64_t floor) {
+  const Fence::Verdict verdict = fence_.admit(peer, floor);
   if (verdict == Fence::Verdict::superseded) fail_as_superseded();
   if (verdict == Fence::Verdict::past_attempt) fail(ErrorCode::fenced, kPastAttempt);
-  if (!is_over() && (verdict == Fence::Verdict::lapsed || verdict == Fence::Verdict::forgotten)) {
-    may_have_no_successor_ = true;
-    fail(ErrorCode::fenced, verdict == Fence::Verdict::lapsed ? std::string(kLapse) : describe_new_peer());
-  }
+  if (verdict == Fence::Verdict::unproven) fail(ErrorCode::fenced, kUnproven);
   return verdict;
 }
 
 std::optional<Reset> StreamEnd::reset_for(const Binding& binding, Fence::Verdict verdict) {
   constexpr auto kCode = static_cast<uint8_t>(ErrorCode::fenced);
-  switch (verdict) {
-    case Fence::Verdict::peer_is_superseded:
-      return Reset{binding, kCode, kTakenOver};
-    case Fence::Verdict::peer_is_past_attempt:
-      return Reset{binding, kCode, kPastAttempt};
-    case Fence::Verdict::peer_may_be_older:
-      return Reset{binding, kCode,
-                   "another process has held this end, and may be the later one. If it is not, reopen the stream",
-                   true};
-    case Fence::Verdict::peer_has_lapsed:
-      return Reset{binding, kCode, kLapse, true};
-    case Fence::Verdict::successor_has_lapsed:
-      return Reset{binding, kCode, "this end was forgotten, and an older one was served. To go on, reopen the stream",
-                   true};
-    default:
-      return std::nullopt;
-  }
-}
-
-std::string StreamEnd::describe_new_peer() const {
-  return fmt::format(
-      "the {}'s state does not name this {}. It is another worker, or may have forgotten a successor. To go on with "
-      "it, reopen the stream",
-      peer_role_, peer_role_ == "sender" ? "receiver" : "sender");
+  if (verdict == Fence::Verdict::peer_is_past_attempt) return Reset{binding, kCode, kPastAttempt};
+  if (verdict == Fence::Verdict::peer_is_unproven) return Reset{binding, kCode, kUnproven};
+  return std::nullopt;
 }
 
 void StreamEnd::fail_as_superseded() { fail(ErrorCode::fenced, kTakenOver); }
@@ -190,30 +179,13 @@ void StreamEnd::refuse(std::string_view cause) const {
 void StreamEnd::save(const Cursor& place, bool finished) {
   const bool was_writing = ledger_.is_writing();
   ledger_.save(place, finished, fence_);
-  time_write(was_writing);
-}
-
-// A silent holder may be frozen. These saves let this end vouch for it even after a quick restart.
-void StreamEnd::confirm_holder() {
-  const auto streams = std::ssize(context_.inboxes) + std::ssize(context_.outboxes);
-  const Duration interval = std::max(kStallAfter / 2, kConfirmationSpacing * streams);
-  if (!ledger_.wanted().cursor.ended && fence_.confirm_holder(interval)) save_holder();
-}
-
-void StreamEnd::save_holder() {
-  const bool was_writing = ledger_.is_writing();
-  ledger_.save_holder(fence_);
-  time_write(was_writing);
-}
-
-void StreamEnd::time_write(bool was_writing) {
   if (was_writing || !ledger_.is_writing()) return;
   write_began_ = context_.clock.awake();
   watch_wait();
 }
 
 void StreamEnd::on_written(const std::optional<Error>& error) {
-  if (error) return fail(ErrorCode::storage, error->what());
+  if (error) return fail(error->code(), error->what());
   write_began_ = context_.clock.awake();  // This times the next write, if one was queued.
   if (state_ != StreamState::failed) on_saved();
   notify();
@@ -223,7 +195,6 @@ void StreamEnd::enter(StreamState state) {
   const StreamState earlier = std::exchange(state_, state);
   if (earlier == state) return;
   if (is_over()) end_rest();
-  if (state == StreamState::finished) fence_.retire();
   record_change(earlier);
   notify();
 }

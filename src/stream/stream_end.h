@@ -1,11 +1,19 @@
 #pragma once
 
 #include "context/context.h"
+#include "durable/attempt_guard.h"
 #include "durable/digest.h"
 #include "durable/ledger.h"
 #include "stream/liveness.h"
 
 namespace taketurns {
+
+/// Why a sender does not go on with a receiver that has another state than its last one.
+inline constexpr std::string_view kNewReceiver =
+    "it has another state than the last one, so it may be another worker. To let it take over, open it with "
+    "a "
+    "higher `attempt`, and give both ends the same `receiver_name`. Or set `accepts_new_peer`, if each earlier process "
+    "is dead and no other worker opens a stream of this name";
 
 /// The timeout has a lower limit, because heartbeats are too far apart for a shorter one.
 inline Duration timeout_of(const StreamOptions& options) {
@@ -57,22 +65,21 @@ class StreamEnd : private SessionWatch::Member {
   StreamStatus describe() const;
   /// It lacks the fields that only one end has.
   PeerDetails details() const {
-    return {.peer_heard = peer_heard_,
-            .is_telling_peer = telling_until_.has_value(),
-            .crc_bytes = ledger_.crc_bytes,
-            .may_have_no_successor = is_fenced() && may_have_no_successor_};
+    return {.peer_heard = peer_heard_, .is_telling_peer = telling_until_.has_value(), .crc_bytes = ledger_.crc_bytes};
   }
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }
   Duration own_disk_wait() const;
   /// A wait that is made in slices has gaps, so one heartbeat that does not show it is not its end.
   Time end_of_reported_wait() const { return context_.clock.awake() + kHeartbeat * 5 / 2 + heartbeat_slack_; }
+  /// Call this last in a constructor, since it ends the earlier attempts. Until `then`, the end deals with no peer.
+  void take_attempt(std::function<void()> then);
+  bool awaits_attempt() const { return guard_ && guard_->is_taking(); }
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
   /// Only then can this end's successors prove by their state that they follow it.
   bool has_saved_itself() const {
     return ledger_.saved().issuer == (fence_.credentials().incarnation & Cursor::kMaxIssuer);
   }
-  bool is_fenced() const { return error_ && error_->code() == ErrorCode::fenced; }
   Duration silence() const { return is_asleep() ? Duration{} : liveness_.silence(); }
   bool may_sleep() const { return sleeps_when_idle_ && state_ == StreamState::flowing; }
   /// Call it just before a sleep ends.
@@ -111,12 +118,9 @@ class StreamEnd : private SessionWatch::Member {
   /// The peer is not told, and waits as after a crash.
   void fail_alone(ErrorCode code, std::string_view cause);
   /// As Fence::admit(). It fails this end if the verdict is against it.
-  Fence::Verdict admit_peer(const Credentials& peer, std::optional<Time> made_after, uint64_t floor = 0);
+  Fence::Verdict admit_peer(const Credentials& peer, uint64_t floor = 0);
   /// What the peer is told, if the verdict is against it.
   static std::optional<Reset> reset_for(const Binding& binding, Fence::Verdict verdict);
-  /// Saves what the fence knows of the holder, and leaves the rest of the state as it is.
-  void save_holder();
-  std::string describe_new_peer() const;
   void fail_as_superseded();
   void throw_if_failed() const;
   [[noreturn]] void refuse(std::string_view cause) const;
@@ -128,20 +132,19 @@ class StreamEnd : private SessionWatch::Member {
   const bool durable_;
   const bool seekable_;
   const bool sleeps_when_idle_;
+  const uint64_t receiver_name_;  // See Offer.
   const Duration timeout_;
-  const Duration heartbeat_slack_;  // How much further apart than usual an idle stream's heartbeats are.
+  const Duration heartbeat_slack_;             // How much further apart than usual an idle stream's heartbeats are.
+  const std::unique_ptr<AttemptGuard> guard_;  // This is null without an `attempts_folder`.
   Ledger ledger_;
   Fence fence_;
   Liveness liveness_{context_.clock};
   bool peer_heard_ = false;
-  bool may_have_no_successor_ = false;
   std::optional<Time> telling_until_;  // This is measured by Clock::awake().
   StreamState state_ = StreamState::opening;
   std::optional<Error> refusal_;  // Why a peer was rejected during the current silence.
 
  private:
-  void time_write(bool was_writing);
-  void confirm_holder();
   void on_written(const std::optional<Error>& error);
   void enter(StreamState state);
   void record_change(StreamState earlier) const;

@@ -25,10 +25,6 @@ class StreamFlow {
   virtual Duration blocked_for(const LostData& lost) const = 0;
   /// Whether a stream of this age may make an Offer now. It waits at most `patience` for a name server.
   virtual bool may_offer(Duration age, Duration patience) = 0;
-  /// No Offer is made until the name has been resolved again.
-  virtual void doubt_name() = 0;
-  /// See Destination::visit_others().
-  virtual void visit_standbys(Duration stale) = 0;
   /// Whether its latest session went through shared memory.
   virtual bool is_local() const = 0;
   virtual size_t stream_count() const = 0;

@@ -108,7 +108,8 @@ void StreamEnd::on_session_changed() {
 }
 
 Duration StreamEnd::own_disk_wait() const {
-  return std::max(reported_disk_wait_, ledger_.is_writing() ? context_.disk.stuck_for(write_began_) : Duration{});
+  const bool is_waiting = ledger_.is_writing() || awaits_attempt();
+  return std::max(reported_disk_wait_, is_waiting ? context_.disk.stuck_for(write_began_) : Duration{});
 }
 
 // A peer that times out on its disk stops reporting, so a wait that had become a stall is assumed to continue.
@@ -137,8 +138,6 @@ void StreamEnd::watch() {
   if (telling_until_) watchdog_.set(context_.clock.now() + (*telling_until_ - context_.clock.awake()));
   if (is_over() || is_asleep()) return;
   const Duration silent = silence();
-  fence_.lease().note_freezes();
-  if (durable_ && silent >= kStallAfter + heartbeat_slack_) confirm_holder();
   const Duration time_left = timeout_ - liveness_.unexcused(silent);
   on_watched(time_left);
   const bool obstructed = is_obstructed();
@@ -154,8 +153,6 @@ void StreamEnd::watch() {
     sleep = std::min(timeout_ - silent, liveness_.rest_length());
   }
   watchdog_.set(context_.clock.now() + sleep);
-  // No heartbeats wake this end now, and its lease depends on how long it is frozen.
-  if (durable_ && state_ != StreamState::flowing) context_.clock.notice_short_freezes_until(watchdog_.due());
   if (obstructed || ledger_.is_writing() || impasse().time > Duration{}) watch_wait();
 }
 

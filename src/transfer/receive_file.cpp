@@ -28,7 +28,7 @@ class FileReceiver final : private TransferEnd::Owner {
                 [this] { stored_.bytes > 0 && digest_kind() == DigestKind::crc64 ? replace_crc() : begin(); });
   }
 
-  TransferEnd::Outcome run(const DiskWatchdog& watchdog) { return end_.run(watchdog); }
+  void run(const DiskWatchdog& watchdog) { end_.run(watchdog); }
 
  private:
   enum class Phase : uint8_t {
@@ -195,8 +195,7 @@ FileReceiver open_receiver(const TransferOptions& options) try { return FileRece
 void receive_file(const TransferOptions& options) {
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
   adopt_unnamed_receiver(options);
-  while (open_receiver(options).run(watchdog) == TransferEnd::Outcome::reopen) {
-  }
+  open_receiver(options).run(watchdog);
 }
 
 }  // namespace taketurns::transfer

@@ -28,9 +28,9 @@ class FileSender final : private TransferEnd::Owner {
                 [this, start, kind] { continue_from(start, kind); });
   }
 
-  TransferEnd::Outcome run(const DiskWatchdog& watchdog) {
+  void run(const DiskWatchdog& watchdog) {
     watch_for_writer();
-    return end_.run(watchdog);
+    end_.run(watchdog);
   }
 
  private:
@@ -202,8 +202,7 @@ void send_file(const SendOptions& options) {
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
   adopt_unnamed_sender(options);
   SourceFile source = open_source(options);
-  while (FileSender(options, source).run(watchdog) == TransferEnd::Outcome::reopen) {
-  }
+  FileSender(options, source).run(watchdog);
   source.require_unchanged();  // The receiver's last check takes as long as reading the file.
 }
 

@@ -193,17 +193,12 @@ void TransferEnd::tick(const DiskWatchdog& watchdog) {
   transport().call_at(transport().now() + interval, [&] { tick(watchdog); });
 }
 
-TransferEnd::Outcome TransferEnd::run(const DiskWatchdog& watchdog) {
+void TransferEnd::run(const DiskWatchdog& watchdog) {
   tick(watchdog);
   loop_.run();
   std::ranges::for_each(take_warnings_about_calls(), options_.on_warning);
-  if (error_ && error_->code() == ErrorCode::fenced && owner_.stream().peer_details().may_have_no_successor) {
-    options_.on_warning("this end was paused while its peer was away, so it checks its file again and resumes");
-    return Outcome::reopen;
-  }
   if (error_) throw Error(*error_);
   if (lacks_memory_) throw Error(out_of_memory_);
-  return Outcome::finished;
 }
 
 }  // namespace taketurns::transfer

@@ -30,13 +30,6 @@ class TransferEnd {
     ~Owner() = default;
   };
 
-  enum class Outcome : uint8_t {
-    finished,
-    /// A pause has fenced the stream, though no successor is known. A new end cannot spoil the file if there is one,
-    /// since it compares all that has been delivered.
-    reopen,
-  };
-
   TransferEnd(Owner& owner, const SendOptions& sender);
   TransferEnd(Owner& owner, const TransferOptions& receiver);
 
@@ -61,7 +54,7 @@ class TransferEnd {
   bool concluded() const { return concluded_; }
   /// Runs the loop until conclude(), and throws the error given to that. The stream is told of the waits that
   /// `watchdog` measures.
-  [[nodiscard]] Outcome run(const DiskWatchdog& watchdog);
+  void run(const DiskWatchdog& watchdog);
 
  private:
   enum class Role : uint8_t { sender, receiver };

@@ -7,7 +7,7 @@
 
 namespace taketurns {
 
-inline constexpr uint8_t kWireVersion = 5;
+inline constexpr uint8_t kWireVersion = 6;
 /// A responder of this version ignores the others without a refusal, so only a Hello of its own can detect it.
 inline constexpr uint8_t kFirstWireVersion = 1;
 /// A bit for each later addition to this wire version that both ends must understand.

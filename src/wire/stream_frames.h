@@ -18,12 +18,15 @@ struct Binding {
   static void fields(auto& self, auto& codec) { codec(self.slot, self.number); }
 };
 
-/// On what terms an end goes on with a peer whose state does not name it.
-enum class Tenure : uint8_t {
-  open,       // Its state has never attached, or it accepts any peer.
-  inherited,  // Only an earlier incarnation of its state has attached.
-  leased,     // Its lease rules out a successor.
-  closed,
+/// Where and when a durable end was opened. All are zero for an ephemeral one.
+struct EndOrigin {
+  uint64_t lock = 0;  // See Disk for these two.
+  uint64_t folder = 0;
+  uint64_t opening = 0;  // One more than that of the last incarnation which saved its state.
+  uint32_t attempt = 0;  // See StreamOptions.
+
+  bool operator==(const EndOrigin&) const = default;
+  static void fields(auto& self, auto& codec) { codec(self.lock, self.folder, self.opening, self.attempt); }
 };
 
 /// The identity of one end of a stream, and the identity that it knows for the other end.
@@ -33,38 +36,19 @@ struct Credentials {
   uint64_t highest_epoch = 0;  // The highest known epoch of any incarnation of this end.
   uint64_t peer_incarnation = 0;
   uint64_t peer_epoch = 0;
-  uint64_t identity = 0;        // That of this end's state file. It is zero if the stream is ephemeral.
-  uint64_t peer_identity = 0;   // That of the last peer, which issued this end's epochs.
-  uint64_t predecessor = 0;     // The SavedState::issuer that this end found at its opening.
-  Duration age{};               // The time since the opening, with any for which the process was frozen.
-  uint64_t lock = 0;            // See Disk::lock(). It is zero if the stream is ephemeral.
-  uint64_t peer_lock = 0;       // That of the last peer.
-  Duration downtime{};          // For this long before the opening, that peer may have been replaced unnoticed.
-  Duration earlier_watch{};     // See SavedHolder::watched.
-  Duration longest_freeze{};    // See Lease for these two.
-  Duration since_freeze{};      // The time since the first long one began.
-  bool may_have_rival = false;  // An earlier process of this end may have had another lock, and so may still live.
-  uint64_t holder = 0;          // The incarnation of the peer that its state names.
-  Tenure tenure = Tenure::open;
-  uint64_t earlier_predecessor = 0;
-  std::optional<Duration> holders_max_age;
-  uint32_t attempt = 0;       // See StreamOptions.
-  uint32_t peer_attempt = 0;  // The latest that it was told of, or has admitted.
+  uint64_t identity = 0;       // That of this end's state file. It is zero if the stream is ephemeral.
+  uint64_t peer_identity = 0;  // That of the last peer, which issued this end's epochs.
+  EndOrigin origin;
+  EndOrigin peer_origin;      // See SavedHolder.
+  uint32_t peer_attempt = 0;  // The latest that this incarnation was told of, or has admitted.
+  bool accepts_new_peer = false;
+  bool has_unknown_past = false;  // It resumes at a cursor that its state knows nothing of, so it has a predecessor.
 
   static void fields(auto& self, auto& codec) {
     codec(self.incarnation, self.epoch, self.highest_epoch, self.peer_incarnation, self.peer_epoch, self.identity,
-          self.peer_identity, self.predecessor, self.age, self.lock, self.peer_lock, self.downtime, self.earlier_watch,
-          self.longest_freeze, self.since_freeze, self.may_have_rival, self.holder, self.tenure,
-          self.earlier_predecessor, self.holders_max_age, self.attempt, self.peer_attempt);
+          self.peer_identity, self.origin, self.peer_origin, self.peer_attempt, self.accepts_new_peer,
+          self.has_unknown_past);
   }
-};
-
-/// A durable end's age, and the last age that it has had from its peer. That echo renews the peer's lease.
-struct Stamps {
-  Duration own{};
-  Duration echoed{};
-
-  static void fields(auto& self, auto& codec) { codec(self.own, self.echoed); }
 };
 
 /// The sender asks to attach a stream. The reply is an Answer, a Detached or a Reset.
@@ -75,23 +59,19 @@ struct Offer {
   std::string_view name;
   bool durable = false;
   Credentials credentials;
-  uint64_t made_after = 0;      // By the receiver's clock, going by its last Detached. It is zero before the first.
-  uint64_t receiver_name = 0;   // See KnownPeer.
-  bool knows_receiver = false;  // The credentials' peer was reached by that name.
+  uint64_t receiver_name = 0;   // A checksum of that option, or zero.
+  uint64_t dialled = 0;         // See KnownPeer.
+  bool knows_receiver = false;  // The credentials' peer was reached in that way.
   uint64_t acknowledged_bytes = 0;
-  bool name_is_unconfirmed = false;     // The name server has not answered since this endpoint took the address.
-  std::optional<Address> same_address;  // The name leads here, as it did when the credentials' peer was reached.
-  Duration round{};                     // It may be repeated as rarely as this, unless it is Awaited.
-  Duration unserved{};                  // For this long, apart from freezes, no receiver has served the sender.
+  Duration round{};  // It may be repeated as rarely as this, unless it is Awaited.
+  Duration age{};    // The time since the opening.
   bool seekable = false;
   uint64_t source_version = 0;  // See SavedState. A receiver takes it if it holds nothing.
-  bool is_for_standby = false;  // Nothing is acknowledged, and the name has led to another address than the holder's.
-  bool is_inquiry = false;      // The sender has a receiver, and asks only whether this one serves a successor.
+  bool has_saved_itself = false;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.name, self.durable, self.credentials, self.made_after, self.receiver_name,
-          self.knows_receiver, self.acknowledged_bytes, self.name_is_unconfirmed, self.same_address, self.round,
-          self.unserved, self.seekable, self.is_for_standby, self.is_inquiry);
+    codec(self.binding, self.name, self.durable, self.credentials, self.receiver_name, self.dialled,
+          self.knows_receiver, self.acknowledged_bytes, self.round, self.age, self.seekable, self.has_saved_itself);
     if (codec.has_more(self.source_version != 0)) codec(self.source_version);
   }
 };
@@ -128,13 +108,13 @@ struct Answer {
   Cursor committed;
   Cursor held;  // The application may yet commit up to here, so the sender goes on from here.
   uint64_t handed_over = 0;
-  Duration age_at_offer{};
+  Duration stamp{};                         // See Lease.
   uint64_t crc_bytes = 0;                   // See SavedState.
   std::optional<Cursor> last_acknowledged;  // The last remembered commit within Offer::acknowledged_bytes.
   uint64_t source_version = 0;              // See SavedState.
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.age_at_offer,
+    codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.stamp,
           self.crc_bytes, self.last_acknowledged);
     if (codec.has_more(self.source_version != 0)) codec(self.source_version);
   }
@@ -199,16 +179,15 @@ struct Progress {
   WaitReport waiting;
   uint64_t replayed = 0;  // The number of messages queued so far if the receiver already has more, and else zero.
   Impasse impasse;
-  Duration age_at_answer{};  // This is zero once a Status has come.
-  Duration rest{};           // An idle stream may ask to go so long without a heartbeat. See SessionWatch.
-  WaitToken blocked;         // This is set if the receiver has all that is queued, and the application waits.
-  Stamps stamps;
+  Duration rest{};              // An idle stream may ask to go so long without a heartbeat. See SessionWatch.
+  WaitToken blocked;            // This is set if the receiver has all that is queued, and the application waits.
+  Duration echo{};              // The latest stamp that the receiver has sent. It renews the lease.
   bool awaits_commits = false;  // The application has lately waited for a small commit, so none is to be delayed.
   uint64_t source_version = 0;  // See SavedState. It is unknown until the sender may continue the stream.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.receiver_epoch, self.acknowledged, self.hears_receiver, self.waiting, self.replayed,
-          self.impasse, self.age_at_answer, self.rest, self.blocked, self.stamps, self.awaits_commits);
+          self.impasse, self.rest, self.blocked, self.echo, self.awaits_commits);
     if (codec.has_more(self.source_version != 0)) codec(self.source_version);
   }
 };
@@ -232,7 +211,7 @@ struct Credit {
 };
 
 /// The receiver's position and credit. Until each end has saved the other's epoch, only `committed`, `waiting`
-/// and `stamps` are valid.
+/// and `stamp` are valid.
 struct Status {
   static constexpr int kType = 19;
 
@@ -246,11 +225,11 @@ struct Status {
   bool wants_more = false;         // The application waits for a message, and will not commit before it has one.
   WaitToken blocked_send;
   Duration rest{};  // What is left of the rest that the receiver has granted.
-  Stamps stamps;
+  Duration stamp{};
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.committed, self.credit, self.finished, self.waiting, self.replayed, self.silence,
-          self.wants_more, self.blocked_send, self.rest, self.stamps);
+          self.wants_more, self.blocked_send, self.rest, self.stamp);
   }
 };
 
@@ -265,20 +244,16 @@ struct Detached {
     stranger,  // The two ends belong to different streams of this name.
     failed,
     finished,
-    new_peer,  // The receiver's state does not name the sender, whose tenure rules that out.
+    new_peer,  // The receiver has another state than the sender's last one, and nothing says that it replaces it.
+    unproven,  // The receiver has failed, since it may have a predecessor that still runs.
   };
 
   Binding binding;
   Cause cause = Cause::closed;
   uint64_t sender_epoch = 0;        // The latest epoch issued to a sender, if the stream is open here.
   std::optional<Cursor> committed;  // The receiver's last commit, in case its last Status was lost.
-  std::string_view reason;          // Why the receiver is a stranger.
-  uint64_t time = 0;                // A reading of the receiver's clock, or zero.
-  Duration former_holders_age{};    // The receiver's age, if it has held the stream and is fenced.
 
-  static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.cause, self.sender_epoch, self.committed, self.reason, self.time, self.former_holders_age);
-  }
+  static void fields(auto& self, auto& codec) { codec(self.binding, self.cause, self.sender_epoch, self.committed); }
 };
 
 inline constexpr std::string_view kEphemeralPeerRestarted = "it has restarted, and the stream is ephemeral";
@@ -291,10 +266,9 @@ struct Reset {
   Binding binding;
   uint8_t code = 0;
   std::string_view reason;
-  bool may_have_no_successor = false;  // See PeerDetails.
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.code, self.reason, self.may_have_no_successor);
+    codec(self.binding, self.code, self.reason);
     // A later release may have more codes.
     if constexpr (!std::is_const_v<std::remove_reference_t<decltype(self)>>) {
       if (self.code == 0 || self.code > static_cast<uint8_t>(ErrorCode::message_too_large)) {

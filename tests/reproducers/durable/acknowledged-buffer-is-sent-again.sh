@@ -3,6 +3,7 @@
 # buffers, queues the end, and is told at once that the messages are acknowledged, so it reuses the buffers. The receiver
 # comes up a moment later, and is handed what the buffers hold now. CONTROL=1 does not reuse the buffers.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 TEXTS = [f"step {number}" for number in range(5)]
 
 def lend_all(sender):

@@ -5,6 +5,7 @@
 export DISK_SOURCE
 DISK_SOURCE=$(realpath "$(dirname "$0")/../lib/disk.c")
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 READ = 20000
 one = Worker(A, "s")
 shell('cc -shared -fPIC -o disk.so "$DISK_SOURCE" -ldl')

@@ -4,6 +4,7 @@
 # sender that has lost its state, the right bytes must not diverge, and a flush of the earlier run's bytes must fail. In
 # the control no commit comes between the copies. A stream has one state file, so its backup cannot be torn.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def start_job(**receiver_options):
     one, two = Worker(A, "s"), Worker(B, "r")
     receiver = two.receiver(**receiver_options, **DURABLE)

@@ -3,6 +3,7 @@
 # resumes at its own cursor. The right bytes must not diverge. Once the sender has lost its state, its flush of the earlier run's bytes
 # must fail. In the control the folder is emptied before the copy.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def run_job(data, steps):
     one, two = Worker(A, "s"), Worker(B, "r")
     sender, receiver = one.sender(B, **DURABLE), two.receiver(**DURABLE)

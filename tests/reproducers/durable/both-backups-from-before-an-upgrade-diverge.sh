@@ -6,6 +6,7 @@
 # (digest_kind_at, Inbox::follow_digest_kind). CONTROL=1 restores backups from after the upgrade.
 [ -x "${OLD_TAKETURNS:-}" ] || { echo "set OLD_TAKETURNS to the program in a build folder of release 0.2"; exit 2; }
 OLD_BUILD=$(dirname "$(realpath "$OLD_TAKETURNS")") exec "$(dirname "$0")/../lib/workers" <<'END'
+accept_new_peers()
 new, old = os.environ["WORKER"], os.path.abspath("old-worker")
 shell('c++ -std=c++20 -pthread -I"$OLD_BUILD/../include" "$LIB/worker.cpp" -o old-worker -L"$OLD_BUILD" -Wl,-rpath,"$OLD_BUILD" -ltaketurns')
 

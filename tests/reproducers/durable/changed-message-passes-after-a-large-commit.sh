@@ -26,8 +26,9 @@ J
 cat >receiver.py <<'J'
 import sys, taketurns as tt
 from check import *
+from stated import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver, count = endpoint.open_receiver("s", durable=True, seekable=True, timeout=4), int(sys.argv[1])
+receiver, count = endpoint.open_receiver("s", durable=True, seekable=True, timeout=4, **ACCEPTS_NEW_PEER), int(sys.argv[1])
 for number in range(1, count + 1):
     end = receiver.receive().end
     if number == count or CONTROL and number % 100 == 0: receiver.commit(end)

@@ -33,7 +33,7 @@ cat >receiver.py <<'J'
 import os, sys, taketurns as tt
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder=sys.argv[1])
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=30)
+receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=30, accepts_new_peer=True)
 tell(sys.argv[1], os.getpid())
 try:
     while not (message := receiver.receive()).ended: receiver.commit(message.end)

@@ -4,6 +4,7 @@
 # successor is running and reachable, the replaced receiver gets the stream. It is handed messages 4 to 6 a second time, and
 # acknowledges message 7, which the successor never gets. CONTROL=1 keeps the sender's folder.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+count_attempts()
 with open("hosts", "w") as hosts, open("host.conf", "w") as configuration:
     hosts.write(f"127.0.0.1 localhost\n{B} worker\n{C} worker\n")
     configuration.write("multi on\n")

@@ -4,6 +4,7 @@
 # another state, and that nobody has served it for longer than a lease, but delivers its stale message.
 # CONTROL=1 keeps the receiver's folder.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+count_attempts()
 def start(folder, **options):
     worker = Worker(B, folder)
     receiver = worker.receiver(**DURABLE, **options)

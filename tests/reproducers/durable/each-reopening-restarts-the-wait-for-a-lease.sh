@@ -3,6 +3,7 @@
 # opens the stream, takes what comes within 2 s, closes it, and looks again. Each opening begins the wait for the dead sender's
 # lease anew, so nothing is ever delivered again. CONTROL=1 restarts the sender in its own folder.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def look(worker):
     receiver = worker.receiver(**DURABLE)
     message = attempt(receiver.receive, wait=2)

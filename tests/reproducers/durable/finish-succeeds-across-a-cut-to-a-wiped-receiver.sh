@@ -3,6 +3,7 @@
 # first, but the link is cut for longer than the timeout. `finish` succeeds, although the receiver has nothing.
 # CONTROL=1 leaves the cut out.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def run(folder):
     target, source = Worker(B, folder), Worker(A, "s")
     receiver, sender = target.receiver(**SEEKABLE), source.sender(B, **SEEKABLE, timeout=5)

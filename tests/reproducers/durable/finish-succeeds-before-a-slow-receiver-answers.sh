@@ -3,6 +3,7 @@
 # receiver is up and replies at once, but its first sync takes 2 s. finish() succeeds meanwhile, and nothing is sent again.
 # CONTROL=1 lets the disk answer at once.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 with open("slow.c", "w") as source:
     source.write("""
         #include <sys/syscall.h>

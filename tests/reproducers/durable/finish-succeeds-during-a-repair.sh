@@ -4,6 +4,7 @@
 # receiver. Its finish() succeeds alone, although it had learned that the receiver lacks the rest.
 # CONTROL=1 brings the receiver back first.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def receive():
     worker = Worker(B, "r")
     receiver = worker.receiver(**SEEKABLE)

@@ -5,6 +5,7 @@
 # saved end only after `aborted` and `diverged`. CONTROL=1 loses the receiver's state folder too, so that the sender
 # finds the loss itself.
 exec "$(dirname "$0")/../lib/workers" <<'END'
+accept_new_peers()
 def run_sender():
     """Repeats the stream from its start. Returns True if it finishes, and otherwise the error's code."""
     a = Worker(A, "a")

@@ -2,6 +2,7 @@
 # S4: a finished sender repeats its messages, beyond its queue's limit. Its state has a gap, because it was lost once. It sends
 # with no wait and tries again every 0.3 s, and must get room until it has finished. In the control each send blocks.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 two = Worker(B, "r")
 receiver = two.receiver(**DURABLE)
 receiver.start("drain")

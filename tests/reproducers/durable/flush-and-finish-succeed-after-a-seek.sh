@@ -4,6 +4,7 @@
 # waiting call must return false, but returns true: it waits on a reference to a cursor that seek() has moved back.
 # CONTROL=1 opens the sender without that callback.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 wrong = []
 for call in "flush", "finish":
     worker = Worker(B, f"r-{call}")

@@ -3,6 +3,7 @@
 # wiped, and gets twenty others from another run. The first sender is reopened. The Answer shows another digest at its tenth
 # message, but its flush returns true. CONTROL=1 lets the other run send only five, and the flush fails.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 for run, data, count in (("first", b"step", 10), ("second", b"else", 5 if CONTROL else 20)):
     target, source = Worker(B, f"{run}-r"), Worker(A, f"{run}-s")
     target.receiver(**DURABLE).start("drain")

@@ -3,6 +3,7 @@
 # first sender is reopened, and its flush returns true, although the receiver has none of its bytes. The Answer gives
 # only a commit, and none lies at the third message. CONTROL=1 commits each message, and the flush fails with `diverged`.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 one, two = Worker(A, "s"), Worker(B, "r")
 two.receiver(**DURABLE).start("drain")
 sender = one.sender(B, **DURABLE)

@@ -3,6 +3,7 @@
 # and both ends restart. The receiver has lost its state, and its disk fills, so it shows its empty cursor and fails. The
 # sender has had no answer, but its flush returns true at the timeout. CONTROL=1 starts no receiver, and the flush fails.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 target, source = Worker(B, "r"), Worker(A, "s")
 target.receiver(**DURABLE).start("drain")
 sender = source.sender(B, **DURABLE)

@@ -3,6 +3,7 @@
 # that says nothing of its position got step 2 again, and nothing reported that. It must be refused, and must get nothing
 # once it gives the cursor that its application had saved. CONTROL=1 gives that cursor at once.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def run(steps, cursor):
     target, source = Worker(B, "r"), Worker(A, "s")
     try:

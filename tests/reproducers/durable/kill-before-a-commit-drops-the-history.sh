@@ -4,6 +4,7 @@
 # the sender is not its last one. So the first flush fails with `aborted`, at this and every later try, although it is at one
 # of the last 8,192 commits. In the control the kill comes after the commit.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 one, two = Worker(A, "s"), Worker(B, "r")
 sender, receiver = one.sender(B, **DURABLE), two.receiver(**DURABLE)
 for step in range(10):

@@ -4,6 +4,7 @@
 # history_lost, but the sender is asked to seek to 0, and a receiver that never agreed to that is handed all 10 again.
 # CONTROL=1 makes the sender not seekable either.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 options = DURABLE if CONTROL else SEEKABLE
 target, source = Worker(B, "r"), Worker(A, "s")
 target.receiver(**DURABLE).start("drain")

@@ -19,9 +19,10 @@ except tt.Error as error:
 J
 cat >receiver.py <<'J'
 import json, os, sys, time, taketurns as tt
+from stated import *
 cursor = tt.Cursor(*json.load(open("cursor"))) if os.path.exists("cursor") else tt.Cursor()
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, timeout=5, resume_from=cursor)
+receiver = endpoint.open_receiver("s", durable=True, timeout=5, resume_from=cursor, **ACCEPTS_NEW_PEER)
 time.sleep(2)
 while cursor.messages < int(sys.argv[1]):
     json.dump(cursor := receiver.receive().end, open("cursor", "w"))

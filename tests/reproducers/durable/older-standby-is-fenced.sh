@@ -1,7 +1,7 @@
 #!/bin/bash
 # B1, S4, S15: a standby receiver has its stream open, and waits. The primary was started after it, and is killed. The
-# service's name then moves to the standby. That is older than the primary, so it must fail with `fenced` before it gets
-# anything. Once it has reopened the stream, the seekable sender must repair it. The control starts the standby after the primary.
+# service's name then moves to the standby. That is older than the primary, but has the higher attempt, so the
+# seekable sender must repair it. The control starts the standby after the primary.
 . "$(dirname "$0")/../lib/releases.sh"
 echo "127.0.0.2 service" >hosts
 mount --bind hosts /etc/hosts || exit 2
@@ -9,7 +9,7 @@ cat >sender.py <<'J'
 import taketurns as tt
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("service:7000", "s", durable=True, seekable=True, timeout=8, accepts_new_peer=True)
+sender = endpoint.open_sender("service:7000", "s", durable=True, seekable=True, timeout=8, receiver_name="service")
 while True:
     try:
         for number in range(sender.queued.messages, 20):
@@ -26,16 +26,9 @@ import os, sys, taketurns as tt
 from check import *
 role, address = sys.argv[1:]
 endpoint = tt.Endpoint(tt.Key.from_file("key"), address, state_folder=role)
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=20)
+receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=20, attempt=int(role == "standby"), receiver_name="service")
 tell(role)
 try:
-    if role == "standby" and not CONTROL:
-        try:
-            receiver.receive()
-            sys.exit(verdict(True, "the older standby was handed a message"))
-        except tt.FencedError:
-            receiver.close()
-            receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=20)
     while not (message := receiver.receive()).ended:
         receiver.commit(message.end)
         if role == "primary" and message.end.messages == 10: os._exit(0)

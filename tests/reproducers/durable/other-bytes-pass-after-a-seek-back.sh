@@ -3,6 +3,7 @@
 # back and supplies other bytes for messages 5 to 9. They are handed over and acknowledged, and nobody is told.
 # CONTROL=1 supplies the first bytes again.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 target = Worker(B, "r")
 target.receiver(**SEEKABLE).start("drain")
 sender = Worker(A, "s").sender(B, **SEEKABLE)

@@ -4,6 +4,7 @@
 # and no more acknowledged, so Inbox::trusts_history() keeps that branch's commits. A rerun with the right bytes fails with `diverged`,
 # and a flush of the dropped ones succeeds. In the control the receiver keeps its state.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def run_job(data, steps):
     """It is killed before the last step's commit."""
     one, two = Worker(A, "s"), Worker(B, "r")

@@ -4,6 +4,7 @@
 # such a cursor, although the arrivals hold another digest for that very message. So a sender that has lost its state fails with
 # `diverged` for the right bytes, and its flush of the earlier run's bytes succeeds. In the control nothing is restored.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def run_job(data, steps):
     one, two = Worker(A, "s"), Worker(B, "r")
     sender, receiver = one.sender(B, **DURABLE), two.receiver(**SEEKABLE)

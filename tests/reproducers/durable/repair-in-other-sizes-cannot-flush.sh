@@ -26,8 +26,9 @@ while True:
 J
 cat >receiver.py <<'J'
 import sys, taketurns as tt
+from stated import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=4)
+receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=4, **ACCEPTS_NEW_PEER)
 while True:
     receiver.commit(end := receiver.receive().end)
     if end.ended or end.bytes == int(sys.argv[1]): break

@@ -27,9 +27,10 @@ J
 cat >receiver.py <<'J'
 import sys, taketurns as tt
 from check import *
+from stated import *
 count, got = int(sys.argv[1]), []
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=8)
+receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=8, **ACCEPTS_NEW_PEER)
 try:
     while receiver.committed.messages < count:
         message = receiver.receive()

@@ -3,6 +3,7 @@
 # name gets those messages and acknowledges them. The cut heals. Five seconds later the replaced receiver's application is handed
 # them too. No state is lost, and nobody is frozen. CONTROL=1 sends them only after the cut has begun.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+count_attempts()
 with open("hosts", "w") as hosts, open("host.conf", "w") as configuration:
     hosts.write(f"127.0.0.1 localhost\n{B} worker\n{C} worker\n")
     configuration.write("multi on\n")

@@ -4,6 +4,7 @@
 # state names another receiver, and it was opened before this one, yet it delivers other messages 4 to 6 without reopening.
 # CONTROL=1 leaves the restart out.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+count_attempts()
 def start_receiver():
     worker = Worker(B, "r")
     receiver = worker.receiver(**SEEKABLE)

@@ -2,6 +2,7 @@
 # S4: a receiver commits 1,000 messages at once, and is then killed 12 times behind a backlog. A sender that has lost
 # its state cannot flush again shortly before that commit. In the control the receiver commits every ten messages.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 READ = 1000
 one, two = Worker(A, "s"), Worker(B, "r")
 sender, receiver = one.sender(B, **DURABLE), two.receiver(**DURABLE)

@@ -4,6 +4,7 @@
 # CommitHistory::start_of_run_to() takes that for one run. A rerun with the earlier run's bytes then has its flush succeed,
 # although the receiver holds none of them. In the control nothing is restored.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def run_job(data, steps):
     one, two = Worker(A, "s"), Worker(B, "r")
     sender, receiver = one.sender(B, timeout=3, **DURABLE), two.receiver(**DURABLE)

@@ -4,6 +4,7 @@
 # on the way to that cursor. So a sender that has lost its state fails with `diverged` for the right bytes, and its flush of
 # the earlier run's bytes succeeds, although the receiver holds none of them. In the control nothing is restored.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def run_job(data, steps):
     one, two = Worker(A, "s"), Worker(B, "r")
     sender, receiver = one.sender(B, timeout=3, **DURABLE), two.receiver(**DURABLE)

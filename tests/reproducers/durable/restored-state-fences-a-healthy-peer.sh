@@ -3,6 +3,7 @@
 # the operator restarts the sender on its backup. The receiver, which has no successor, fails with `fenced`.
 # CONTROL=1 restarts the sender on its current folder.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def run(sender_folder, receiver_folder):
     target, source = Worker(B, receiver_folder), Worker(A, sender_folder)
     receiver, sender = target.receiver(**DURABLE), source.sender(B, **DURABLE)

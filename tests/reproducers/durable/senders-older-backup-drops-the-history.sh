@@ -3,6 +3,7 @@
 # killed between its save and its commit. Inbox::trusts_history() takes acknowledged bytes under another identity as proof that the
 # receiver's own state is old, and drops its commits. So the rerun's first flush fails. In the control the kill comes after the commit.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 def run_job(steps, resume_from, commits_last):
     one, two = Worker(A, "s"), Worker(B, "r")
     sender, receiver = one.sender(B, resume_from=resume_from, **DURABLE), two.receiver(**DURABLE)

@@ -23,10 +23,11 @@ J
 cat >receiver.py <<'J'
 import json, os, sys, taketurns as tt
 from check import *
+from stated import *
 name, phase = sys.argv[1:]
 saved = tt.Cursor(*json.loads(hear(name))) if phase == "resume" else tt.Cursor()
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder=f"receiver-{name}")
-receiver = endpoint.open_receiver(name, durable=True, timeout=5, resume_from=saved)
+receiver = endpoint.open_receiver(name, durable=True, timeout=5, resume_from=saved, **ACCEPTS_NEW_PEER)
 while not (message := receiver.receive()).ended:
     if name == "wiped" and message.end.messages == 10: receiver.commit(message.end)
     if phase == "crash" and message.end.messages > 10 and message.end.digest < 2**52:

@@ -3,6 +3,7 @@
 # empty disk, so the stream drops that message and requests a seek, which only the sender's next call would report. Nothing moves,
 # yet both ends show as flowing. In the control the receiver keeps its disk.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+accept_new_peers()
 target = Worker(B, "r")
 target.receiver(**SEEKABLE).start("drain")
 sender = Worker(A, "s").sender(B, **SEEKABLE)

@@ -23,8 +23,9 @@ while True:
 J
 cat >receiver.py <<'J'
 import sys, taketurns as tt
+from stated import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=5)
+receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=5, **ACCEPTS_NEW_PEER)
 for _ in range(int(sys.argv[1])): receiver.commit(receiver.receive().end)
 J
 first receiver.py 20 &

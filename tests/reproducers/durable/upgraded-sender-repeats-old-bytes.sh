@@ -7,10 +7,11 @@
 cat >receiver.py <<'J'
 import json, os, sys, taketurns as tt
 from check import *
+from stated import *
 case, last = sys.argv[1], int(sys.argv[2])
 cursor = tt.Cursor(*json.loads(hear(case))) if was_told(case) else tt.Cursor()
 with tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver") as endpoint:
-    receiver = endpoint.open_receiver("s", durable=True, resume_from=cursor)
+    receiver = endpoint.open_receiver("s", durable=True, resume_from=cursor, **ACCEPTS_NEW_PEER)
     while cursor.messages < last:
         message = receiver.receive(timeout=15)
         if bytes(message.data) != b"%03d" % cursor.messages: verdict(True, f"{case}: step {cursor.messages} is wrong")

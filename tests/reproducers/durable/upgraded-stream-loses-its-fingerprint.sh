@@ -32,9 +32,10 @@ os._exit(0)
 J
 cat >receiver.py <<'J'
 import json, os, sys, taketurns as tt
+from stated import *
 start = tt.Cursor(*json.load(open("cursor"))) if os.path.exists("cursor") else tt.Cursor()
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, timeout=2, resume_from=start)
+receiver = endpoint.open_receiver("s", durable=True, timeout=2, resume_from=start, **ACCEPTS_NEW_PEER)
 try:
     while True:
         message = receiver.receive()

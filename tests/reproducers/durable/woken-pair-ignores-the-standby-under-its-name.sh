@@ -3,6 +3,7 @@
 # and a new sender. The old pair wakes. It also has an ephemeral stream, so its sender never asks the standby, and
 # the old pair delivers and acknowledges other messages 4 to 6. CONTROL=1 leaves the ephemeral stream out.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+share_attempts()
 def start_pair(sending, receiving, folder, **options):
     workers = Worker(sending, f"{folder}-sender"), Worker(receiving, f"{folder}-receiver")
     receiver = workers[1].receiver(**DURABLE, **options)

@@ -4,6 +4,7 @@
 # standby's address before that can answer, asks the idle one, and returns to its old receiver. So the old pair delivers and
 # acknowledges a second step 2, beside its running successors. No packet is lost. CONTROL=1 starts no idle standby.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+share_attempts()
 FIRST, SECOND, OLD, BEHIND_RELAY = (f"127.0.1.{host}" for host in range(1, 5))
 start = lambda host: Worker(host, f"state-{host}", shared_memory=0)
 with open("hosts", "w") as hosts:

@@ -4,6 +4,7 @@
 # it finds those messages in its socket, hands them to its application, and commits them. CONTROL=1 sends them only once the
 # successor has taken over.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+count_attempts()
 with open("hosts", "w") as hosts, open("host.conf", "w") as configuration:
     hosts.write(f"127.0.0.1 localhost\n{B} worker\n{C} worker\n")
     configuration.write("multi on\n")

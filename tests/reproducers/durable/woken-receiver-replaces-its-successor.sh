@@ -3,6 +3,7 @@
 # standby takes 3 messages. The old receiver wakes, and the link to the standby is cut for 2.5 s. The old one takes the stream
 # over, and is handed the 3 messages again and a new one. CONTROL=1 keeps the old receiver paused until the end.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+count_attempts()
 with open("hosts", "w") as hosts, open("host.conf", "w") as configuration:
     hosts.write(f"127.0.0.1 localhost\n{B} worker\n{C} worker\n")
     configuration.write("multi on\n")

@@ -4,6 +4,7 @@
 # and fences the successor, because after a reboot Fence::is_heir() overrules the holder's date. A time namespace gives
 # the new time since the start. CONTROL=1 restarts only the process.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+count_attempts()
 def receive():
     worker = Worker(B, "r")
     receiver = worker.receiver(**DURABLE)

@@ -17,6 +17,7 @@ def send(sender, *steps):
             return True
 
 def play(has_attached, loss):
+    count_attempts()
     shell("rm -rf r old new backup")
     worker, receiver = receive()
     if not has_attached:
@@ -28,7 +29,7 @@ def play(has_attached, loss):
     sleep(0 if has_attached else 0.8)
     shell("cp -a r backup")
     new = Worker(C, "new")
-    successor = new.sender(B, **SEEKABLE, accepts_new_peer=1)
+    successor = new.sender(B, **SEEKABLE)
     require(send(successor, b"step 0", b"step 1"))
     worker.kill()
     drop()

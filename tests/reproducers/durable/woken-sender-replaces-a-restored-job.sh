@@ -4,6 +4,7 @@
 # delivers a stale message, although it was frozen and is older. Its disk has a higher epoch than the restored receiver has
 # issued, so Fence::may_be_older_than_holder() takes it for the successor's heir. CONTROL=1 restarts the sender only once.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
+count_attempts()
 def receive():
     worker = Worker(B, "r")
     receiver = worker.receiver(**DURABLE)

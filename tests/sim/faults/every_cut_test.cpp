@@ -14,6 +14,7 @@ class CutRun : TwoMachines {
     if (past < Past::finished) return;
     play();
     EXPECT_EQ(output_, source_);
+    if (past > Past::finished) accept_new_peers();
     if (past == Past::receiver_lost_it) b.host.disk().replace({}), output_.clear(), has_end_ = false;
     if (past >= Past::sender_lost_it) a.host.disk().replace({});
     if (past == Past::source_changed) source_[2][5000] ^= std::byte{1};

@@ -1,8 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "faults/search/failure_checker.h"
 #include "faults/search/trial.h"
-#include "support/known_fault.h"
 
 namespace taketurns::faults {
 namespace {
@@ -38,7 +36,8 @@ TEST_P(FaultSearch, BreaksNoPromiseAndReachesTheRareCases) {
                                 "slow path set aside",
                                 "sought during a flush",
                                 "sleeper",
-                                "replaced while frozen",
+                                "replaced while alive",
+                                "refused without a statement",
                                 "stranger took an address",
                                 "changed source refused",
                                 "version refused",
@@ -75,23 +74,6 @@ TEST(FaultSearchWithNics, BreaksNoPromiseIfTheyFailInPart) {
 
 TEST(FaultSearchWithNics, FinishesAFlowThatFirstMeasuresItsRateAcrossAnOutage) {
   EXPECT_EQ(run_trial(5437, false, NicFaults::outages).violation, "");
-}
-
-TEST(FaultSearchSeeds, OpenBugFenceEndsThatHaveNoSuccessor) {
-  Counts counts;
-  for (uint64_t seed = 0; seed < 2 * FaultSearch::kSeedsEach; ++seed) {
-    for (const auto& [situation, times] : run_trial(seed).counts) counts[situation] += times;
-    if (counts[kFencedByAFreeze] > 0 && counts[kFencedWithoutProofOfAge] > 0) break;
-  }
-  for (const char* situation : {kFencedByAFreeze, kFencedWithoutProofOfAge})
-    expect_known_fault(counts[situation] > 0, situation);
-}
-
-// Any change of the protocol may move this to other seeds.
-TEST(FaultSearchSeed, OpenBugAReceiverWhoseClockJumpsIsFenced) {
-  const TrialResult result = run_trial(7016392);
-  EXPECT_EQ(result.violation, "");
-  expect_known_fault(result.counts.contains(kFencedByAClockJump), kFencedByAClockJump, Shows::by_chance);
 }
 
 TEST(FaultSearchSeed, ReplaysExactly) {

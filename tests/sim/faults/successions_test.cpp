@@ -10,11 +10,24 @@ namespace taketurns {
 namespace {
 
 enum Role : uint8_t { kSender, kReceiver };
-enum class Folder : uint8_t { same, copy, backup, empty };
+enum class Folder : uint8_t {
+  same,  ///< The first four are of the last process of this end.
+  rebooted,
+  clone,  ///< Of the whole disk.
+  copy,
+  backup,    ///< It is from when the elder left, and in a new folder.
+  restored,  ///< The same, in the last process's folder.
+  empty,
+};
+constexpr std::array kFolderNames{"same", "rebooted", "clone", "copy", "backup", "restored", "empty"};
+const std::vector kAllFolders{Folder::same,   Folder::rebooted, Folder::clone, Folder::copy,
+                              Folder::backup, Folder::restored, Folder::empty};
+
+bool is_in_place(Folder folder) { return folder <= Folder::rebooted || folder == Folder::restored; }
 
 struct Opening {
   Role role;
-  Folder folder;  ///< The first two are of the last process of this end. The backup is from when the elder left.
+  Folder folder;
   Duration then;  ///< Nothing else happens for this long.
 };
 
@@ -25,8 +38,8 @@ struct Elder {
   bool outlives_successor;
 };
 
-/// Whether each opening is told its own attempt, and its peer's latest.
-enum class Launcher : uint8_t { silent, counting };
+/// Where each opening gets its own attempt and its peer's latest. With those, it also has the receiver's name.
+enum class Launcher : uint8_t { silent, counting, shared_folder };
 
 /// What a state has really recorded of the other end.
 struct Record {
@@ -61,7 +74,7 @@ class Process {
     static constexpr std::array kMessage{std::byte{1}};
     if (sender_->state() == StreamState::opening) counted_ = sender_->queued().messages;
     if (sender_->state() == StreamState::opening || sender_->state() == StreamState::failed) return;
-    if (const std::optional<Cursor> place = sender_->seek_request()) {
+    while (const std::optional<Cursor> place = sender_->seek_request()) {
       sender_->seek(*place);
       counted_ = place->messages;
     }
@@ -91,10 +104,9 @@ class Process {
 enum class Outcome : uint8_t {
   no_succession,
   fenced,
-  // journal/fencing.md shows why no rule at the two ends can stop these three.
-  never_attached,
-  peer_restored,
-  first_start_within_lease,
+  // journal/fencing.md shows why no rule at the two ends can stop these two without attempts.
+  two_new_ends,
+  clone_and_restore,
   stale_delivery,
   successor_kept_out,
 };
@@ -111,6 +123,7 @@ class History {
     bed_.run_for(350ms);  // A message now waits at the receiver.
     for (const Role role : {kSender, kReceiver}) backups_[role] = latest_[role]->machine.host.disk().files();
     is_cut_ = true;
+    left_ = bed_.now();
     if (elder.is_frozen) elder_->machine.host.pause();
     elder_->disregard_queue();
   }
@@ -119,20 +132,21 @@ class History {
   }
 
   Outcome play(std::span<const Opening> openings) {
-    const Time left = bed_.now();
     for (const Opening& opening : openings) {
       replace(opening);
       bed_.run_for(opening.then);
     }
-    absence_ = bed_.now() - left;
     Process& successor = *latest_[facts_.role];
     if (facts_.outlives_successor) successor.machine.host.kill();
     is_cut_ = false;
     if (facts_.role == kReceiver) answering_ = &elder_->machine;
     elder_->machine.host.resume();
     bed_.run_for(kSuccessorsWait + 1s);
-    const auto loses_state = [](const Opening& each) { return each.folder > Folder::copy; };
-    if (outcome_ != Outcome::fenced || facts_.outlives_successor || std::ranges::any_of(openings, loses_state))
+    // An empty receiver that answers at the address fails the sender, since it looks like one that has lost its disk.
+    const bool keeps_folders =
+        std::ranges::all_of(openings, [](const Opening& each) { return each.folder <= Folder::clone; }) &&
+        (facts_.has_attached || facts_.role == kSender);
+    if (outcome_ > Outcome::fenced || facts_.outlives_successor || (launcher_ == Launcher::silent && !keeps_folders))
       return outcome_;
     answering_ = &latest_[kReceiver]->machine;
     const int before = successor.deliveries;
@@ -150,33 +164,45 @@ class History {
   }
 
   void open(Role role, Machine& machine, Record record) {
-    const StreamOptions options{
-        .durable = true, .seekable = true, .attempt = attempts_[role], .peer_attempt = attempts_[1 - role]};
+    const StreamOptions options{.durable = true,
+                                .seekable = true,
+                                .attempt = attempts_[role],
+                                .peer_attempt = attempts_[1 - role],
+                                .attempts_folder = launcher_ == Launcher::shared_folder ? "/shared" : "",
+                                .receiver_name = launcher_ != Launcher::silent ? "worker" : ""};
     latest_[role] =
         &processes_.emplace_back(machine, role, dialled_, options, record, [this, role](const Process& process) {
           if (role == facts_.role) on_delivery(process);
         });
+    opened_[role] = bed_.now();
     if (role == kReceiver) answering_ = &machine;
   }
 
   void replace(const Opening& opening) {
     Process& last = *latest_[opening.role];
     if (&last != elder_) last.machine.host.kill();
-    Machine& machine = opening.folder == Folder::same ? last.machine : bed_.add_machine();
+    Machine& machine = is_in_place(opening.folder) ? last.machine : bed_.add_machine();
     machine.host.kill();
-    if (opening.folder == Folder::copy) machine.host.disk().replace(last.machine.host.disk().files());
-    if (opening.folder == Folder::backup) machine.host.disk().replace(backups_[opening.role]);
+    sim::SimulatedDisk& disk = machine.host.disk();
+    const bool is_old = opening.folder == Folder::backup || opening.folder == Folder::restored;
+    if (opening.folder == Folder::rebooted) disk.lose_power();
+    if (opening.folder == Folder::clone) disk.clone(last.machine.host.disk());
+    if (opening.folder == Folder::copy) disk.replace(last.machine.host.disk().files());
+    if (is_old) disk.replace(backups_[opening.role]);
+    has_cloned_elder_ |= opening.folder == Folder::clone && &last == elder_;
     machine.restart();
     if (launcher_ == Launcher::counting) ++attempts_[opening.role];
-    const Record restored{facts_.has_attached && opening.folder == Folder::backup};
+    const Record restored{facts_.has_attached && is_old};
     open(opening.role, machine, opening.folder <= Folder::copy ? last.record : restored);
   }
 
   void on_delivery(const Process& process) {
     Record& peer = latest_[peer_role_]->record;
     if (&process != elder_) {
-      peer.has_successor = true;
-      successors_peer_knew_elder_ |= peer.has_elder;
+      // An application learns of a delivery at its next tick, so an earlier one may be from the peer before.
+      const bool is_of_this_peer = bed_.now() > opened_[peer_role_] + 110ms;
+      peer.has_successor |= is_of_this_peer;
+      successors_peer_knew_elder_ |= is_of_this_peer && peer.has_elder;
       outcome_ = std::max(outcome_, Outcome::fenced);
     } else if (outcome_ == Outcome::fenced) {
       outcome_ = judge_stale_delivery(peer);
@@ -184,12 +210,11 @@ class History {
   }
 
   Outcome judge_stale_delivery(const Record& peer) const {
-    if (launcher_ == Launcher::counting) return Outcome::stale_delivery;
-    if (facts_.has_attached && absence_ < kLease && !successors_peer_knew_elder_)
-      return Outcome::first_start_within_lease;
-    if (peer.has_successor || (facts_.is_frozen && absence_ >= kMaxFreezeWithoutLease)) return Outcome::stale_delivery;
-    if (!facts_.has_attached) return Outcome::never_attached;
-    return peer.has_elder ? Outcome::peer_restored : Outcome::stale_delivery;
+    if (launcher_ != Launcher::silent) return Outcome::stale_delivery;
+    // Nobody that served the successor could wait out the lease of a receiver that it did not know.
+    const bool is_within_lease = facts_.role == kReceiver && bed_.now() < left_ + kLease;
+    if (!successors_peer_knew_elder_ && (!peer.has_successor || is_within_lease)) return Outcome::two_new_ends;
+    return has_cloned_elder_ && !peer.has_successor ? Outcome::clone_and_restore : Outcome::stale_delivery;
   }
 
   const Elder facts_;
@@ -200,34 +225,36 @@ class History {
   Machine* answering_ = &dialled_;
   std::deque<Process> processes_;
   std::array<Process*, 2> latest_{};
+  std::array<Time, 2> opened_;
   std::array<uint32_t, 2> attempts_{};
   Process* elder_ = nullptr;
   std::array<sim::SimulatedDisk::Files, 2> backups_;
+  Time left_;
   bool is_cut_ = false;
+  bool has_cloned_elder_ = false;
   bool successors_peer_knew_elder_ = false;
-  Duration absence_ = kForever;  // This is known once the elder has returned.
   Outcome outcome_ = Outcome::no_succession;
 };
 
 class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, bool, bool, Launcher>> {
  protected:
-  void search(size_t length, const std::vector<Duration>& delays) {
-    extend(length, delays);
+  void search(size_t length, const std::vector<Folder>& folders, const std::vector<Duration>& delays) {
+    extend(length, folders, delays);
     EXPECT_GT(counts_[Outcome::fenced], 0);
     for (const auto& [outcome, count] : counts_)
       RecordProperty(fmt::format("outcome{}", static_cast<int>(outcome)), count);
   }
 
  private:
-  void extend(size_t length, const std::vector<Duration>& delays) {
+  void extend(size_t length, const std::vector<Folder>& folders, const std::vector<Duration>& delays) {
     const bool has_successor = std::ranges::count(openings_, elder_.role, &Opening::role) > 0;
     if (openings_.size() == length) return has_successor ? play() : void();
     for (const Role role : {kSender, kReceiver}) {
-      for (const Folder folder : {Folder::same, Folder::copy, Folder::backup, Folder::empty}) {
-        if (role == elder_.role && !has_successor && folder == Folder::same) continue;  // The elder has locked it.
+      for (const Folder folder : folders) {
+        if (role == elder_.role && !has_successor && is_in_place(folder)) continue;  // The elder has locked it.
         for (const Duration delay : delays) {
           openings_.push_back({role, folder, delay});
-          extend(length, delays);
+          extend(length, folders, delays);
           openings_.pop_back();
         }
       }
@@ -240,7 +267,7 @@ class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, boo
     std::string text = outcome == Outcome::stale_delivery ? "the elder delivered after" : "nobody delivered after";
     for (const auto& [role, folder, then] : openings_) {
       text += fmt::format(" [{}, {}, {}]", role == kSender ? "sender" : "receiver",
-                          std::array{"same", "copy", "backup", "empty"}[static_cast<size_t>(folder)], to_string(then));
+                          kFolderNames[static_cast<size_t>(folder)], to_string(then));
     }
     ADD_FAILURE() << text;
   }
@@ -250,19 +277,31 @@ class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, boo
   std::map<Outcome, int> counts_;
 };
 
-// The delays and their sums lie on both sides of 0.3 s, 0.8 s, the lease and a successor's wait.
-TEST_P(EverySuccession, OfTwoOpenings) { search(2, {20ms, 250ms, 450ms, 850ms, 2900ms, 3100ms, 3700ms}); }
+// The delays and their sums lie on both sides of an attachment, the lease and a successor's wait.
+TEST_P(EverySuccession, OfTwoOpenings) { search(2, kAllFolders, {20ms, 450ms, 2900ms, 3700ms}); }
 
-TEST_P(EverySuccession, OfThreeOpenings) { search(3, {450ms, 3700ms}); }
+// The numbers from a shared folder are judged as a launcher's are, so only the short histories have both.
+class EverySuccessionOfThree : public EverySuccession {};
+
+TEST_P(EverySuccessionOfThree, SlowOpenings) { search(3, kAllFolders, {3700ms}); }
+
+TEST_P(EverySuccessionOfThree, QuickOpenings) {
+  search(3, {Folder::same, Folder::clone, Folder::backup, Folder::empty}, {450ms, 3700ms});
+}
 
 std::string name_of(const testing::TestParamInfo<EverySuccession::ParamType>& info) {
   const auto [role, is_frozen, has_attached, outlives_successor, launcher] = info.param;
   return fmt::format("{}{}{}{}{}", is_frozen ? "Frozen" : "CutOff", has_attached ? "" : "New",
                      role == kSender ? "Sender" : "Receiver", outlives_successor ? "Alone" : "",
-                     launcher == Launcher::counting ? "WithAttempts" : "");
+                     std::array{"", "WithAttempts", "WithAFolder"}[static_cast<size_t>(launcher)]);
 }
 
-INSTANTIATE_TEST_SUITE_P(, EverySuccession,
+INSTANTIATE_TEST_SUITE_P(
+    , EverySuccession,
+    testing::Combine(testing::Values(kSender, kReceiver), testing::Bool(), testing::Bool(), testing::Bool(),
+                     testing::Values(Launcher::silent, Launcher::counting, Launcher::shared_folder)),
+    name_of);
+INSTANTIATE_TEST_SUITE_P(, EverySuccessionOfThree,
                          testing::Combine(testing::Values(kSender, kReceiver), testing::Bool(), testing::Bool(),
                                           testing::Bool(), testing::Values(Launcher::silent, Launcher::counting)),
                          name_of);

@@ -66,7 +66,10 @@ TEST_F(CursorFileTest, RemembersNoEarlierCommitThatHasACrc) {
   }
 }
 
-TEST_F(CursorFileTest, ReadsVersion3) { EXPECT_EQ(load(golden()), kNewer); }
+TEST_F(CursorFileTest, ReadsVersion3) {
+  EXPECT_EQ(load(golden()), kNewer);
+  EXPECT_EQ(load(golden(3, "-of-0210fb3d")), kNewer);
+}
 
 TEST_F(CursorFileTest, ReadsAStateWithFewerOrMoreFields) {
   for (const bool has_more : {false, true}) {
@@ -90,19 +93,17 @@ TEST_F(CursorFileTest, WritesVersion3) {
   EXPECT_EQ(disk.files().at(kName), golden(3, "-with-all-fields"));
 }
 
-// A receiver has its first addresses only until it has a peer.
 TEST_F(CursorFileTest, HasRoomForTheStateOfALongLife) {
   constexpr uint64_t kRandom = UINT64_MAX;
   constexpr uint64_t kBytes = (uint64_t{1} << 56) - 1;
-  const SavedState state{
-      .cursor = {uint64_t{1} << 48, kBytes, kRandom},
-      .highest_epoch = 1 << 27,
-      .peer_epoch = 1 << 27,
-      .identity = kRandom,
-      .peer = {kRandom, kRandom, UINT32_MAX},
-      .holder =
-          {kRandom, kRandom, true, {kRandom, kForever}, kForever, {kRandom, kForever}, kForever, kForever, kForever},
-      .former_bytes = kBytes};
+  const SavedState state{.cursor = {uint64_t{1} << 48, kBytes, kRandom},
+                         .highest_epoch = 1 << 27,
+                         .peer_epoch = 1 << 27,
+                         .identity = kRandom,
+                         .peer = {kRandom, kRandom},
+                         .holder = {{kRandom, kRandom, kRandom, UINT32_MAX}, true, {kRandom, kForever}},
+                         .former_bytes = kBytes,
+                         .openings = kRandom};
   save(state);
   EXPECT_EQ(load(disk.files().at(kName)), state);
 }

@@ -25,9 +25,10 @@ class DeliveredStream : public testing::Test, protected TwoMachines {
     machine.restart();
   }
   static void wipe(Machine& machine) { replace_disk(machine, {}); }
+  /// Its first process looks like one on the original after a reboot.
   Machine& clone(Machine& original) {
     Machine& copy = bed.add_machine();
-    copy.host.disk().replace(original.host.disk().files());
+    copy.host.disk().clone(original.host.disk());
     return copy;
   }
   /// From now on, what is sent to `from` reaches `to`.

@@ -69,6 +69,7 @@ TEST_F(HandOverLease, IsWaitedOutByASenderThatIsReopenedTowardAnotherAddress) {
 }
 
 TEST_F(HandOverLease, IsWaitedOutThoughTheSenderHadFinishedBeforeARepair) {
+  accept_new_peers();
   deliver_and_finish(kSeekable);
   wipe(b);
   const auto repair = [&](const Machine& machine) {
@@ -110,30 +111,38 @@ TEST_F(HandOverLease, HoldsForABacklogWhileTheSenderAnswers) {
 }
 
 TEST_F(HandOverLease, IsRenewedAtOnceAfterRareHeartbeats) {
-  attach({.durable = true, .slow_heartbeat = true});
-  for (Duration idle = 1s; idle < 5s; idle += 130ms) {
-    bed.run_for(idle);
-    sender->send({messages[0]});
-    ASSERT_LT(bed.run_until([&] { return receiver->has_message(); }), 5ms) << to_string(idle);
-    receiver->commit(receiver->receive().value().end);
+  for (const char* folder : {"", "/shared"}) {
+    for (Machine* machine : {&a, &b}) wipe(*machine);
+    attach({.durable = true, .slow_heartbeat = true, .attempts_folder = folder});
+    for (Duration idle = 1s; idle < 5s; idle += 130ms) {
+      bed.run_for(idle);
+      sender->send({messages[0]});
+      ASSERT_LT(bed.run_until([&] { return receiver->has_message(); }), 5ms) << folder << to_string(idle);
+      receiver->commit(receiver->receive().value().end);
+    }
   }
 }
 
-TEST_F(HandOverLease, SuspensionCountsAsAFreezeTowardARestoredPeer) {
-  deliver_all(kAccepting);
-  const sim::SimulatedDisk::Files backup = b.host.disk().files();
-  a.host.pause();
-  Machine& standby = clone(a);
-  standby.open_sender(b, kAccepting).send({messages[0]});
-  bed.run_for(5s);
+// The lease cannot stop this hand-over, so the epochs must stop its commit.
+TEST_F(HandOverLease, ThatAHiddenPauseHasKeptAliveGetsNothingAcknowledged) {
+  attach();
+  send_all(*sender);
+  bed.run_for(100ms);
+  b.host.pause();
+  Machine& standby = clone(b);
+  const ReceiveStream& successor = standby.open_receiver({kDurable});
+  move_address(b, standby);
+  const Duration pause = bed.run_until([&] { return successor.has_message(); });
+  ASSERT_NE(pause, kForever);
   standby.host.kill();
-  replace_disk(b, backup);
-  sink = &b.open_sink(kAccepting);
-  a.host.resume_from_suspension(5s);
-  sender->send({messages[2]});
+  bed.filter = nullptr;
+  b.host.disk().hide_time(pause);
+  b.host.resume_from_suspension(pause);
+  receiver->commit(receiver->receive().value().end);
   bed.run_for(2s);
-  EXPECT_EQ(failure_of(*sender), ErrorCode::fenced);
-  EXPECT_THAT(sink->messages, testing::IsEmpty());
+  EXPECT_EQ(failure_of(*receiver), ErrorCode::fenced);
+  EXPECT_EQ(receiver->acknowledged(), Cursor{});
+  EXPECT_EQ(sender->acknowledged(), Cursor{});
 }
 
 }  // namespace

@@ -16,6 +16,8 @@ class JumpAhead : public DeliveredStream, public testing::WithParamInterface<boo
   static constexpr std::array kOld{std::byte{1}};
   static constexpr std::array kNew{std::byte{2}};
 
+  JumpAhead() { accept_new_peers(); }
+
   void deliver(ByteSpan record, size_t count) {
     for (size_t index = 0; index < count; ++index) {
       sender->send({record});

@@ -39,7 +39,7 @@ class Outages : NamedPeer {
       list_addresses();
       const std::string outage = play_outage();
       bed.run_for(random_.up_to(1500ms));
-      // The next outage then meets a visit or a search that is under way.
+      // The next outage then meets a search that is under way.
       if (random_.chance(0.3)) play_outage(3s);
       deliver_all(outage);
       if (!testing::Test::HasFailure() && !has_waiting_standby_ && random_.chance(0.2)) restart_receiver();
@@ -121,12 +121,13 @@ TEST(NameSearch, NoStandbyGetsAStreamForAnOutageAtItsSender) {
 }
 
 /// Both ends are away while a new pair takes over, and the name lists its receiver among other addresses.
-class ReplacedPair : NamedPeer {
+class ReplacedPairByName : NamedPeer {
  public:
-  explicit ReplacedPair(uint64_t seed) {
+  explicit ReplacedPairByName(uint64_t seed) {
     Random random(seed);
-    const Sink& sink = b.open_sink(kDurable);
-    SendStream& sender = open_by_name(kDurable);
+    const StreamOptions options{.durable = true, .attempts_folder = "/shared"};
+    const Sink& sink = b.open_sink(options);
+    SendStream& sender = open_by_name(options);
     if (random.chance(0.5)) {
       b.open_sink({}, "log");
       open_by_name({}, "log");
@@ -137,7 +138,7 @@ class ReplacedPair : NamedPeer {
       if (other == c_.host.address() || random.chance(0.6))
         addresses_.insert(addresses_.begin() + random.below(addresses_.size() + 1), other);
     }
-    if (random.chance(0.5)) {  // The absence then interrupts the tour that follows this one.
+    if (random.chance(0.5)) {
       a.host.pause();
       bed.run_for(4s);
       a.host.resume();
@@ -146,8 +147,8 @@ class ReplacedPair : NamedPeer {
     if (random.chance(0.5)) a.host.pause();
     bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
     b.host.pause();
-    const Sink& standby = c_.open_sink(kDurable);
-    EXPECT_NE(time_to_deliver(open_successor(), standby), kForever);
+    const Sink& standby = c_.open_sink(options);
+    EXPECT_NE(time_to_deliver(open_successor(options), standby), kForever);
     bed.run_for(kSuccessorsWait + random.up_to(3s));
 
     lookup_time_ = random.chance(0.3) ? random.up_to(1500ms) : Duration(1ms);
@@ -156,14 +157,14 @@ class ReplacedPair : NamedPeer {
     bed.run_for(random.chance(0.5) ? random.up_to(3s) : Duration{});
     b.host.resume();
     EXPECT_TRUE(sender.status().error || time_to_deliver(sender, sink, 25s) == kForever);
-    EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
+    EXPECT_THAT(ErrorCode::fenced, testing::AnyOf(failure_of(sender), failure_of(*sink.stream)));
   }
 };
 
-TEST(NameSearch, AReplacedPairDeliversNothingIfTheNameListsItsSuccessor) {
+TEST(NameSearch, AReplacedPairDeliversNothingIfItSharesAFolderWithItsSuccessors) {
   for (const uint64_t seed : seeds(200)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    const ReplacedPair history(seed);
+    const ReplacedPairByName history(seed);
     if (HasFailure()) break;
   }
 }

@@ -24,7 +24,7 @@ class NamedPeer : protected TwoMachines {
     return *senders_.emplace_back(a.transport->open_sender(std::string("worker:7000"), name, a.with_version(options)));
   }
   /// Returns a durable stream on a new machine, from which the name leads to `c_`.
-  SendStream& open_successor() {
+  SendStream& open_successor(const StreamOptions& options) {
     Machine& successor = bed.add_machine();
     successor.host.set_name_server([this](const std::string&) {
       std::promise<std::vector<Address>> answer;
@@ -32,12 +32,12 @@ class NamedPeer : protected TwoMachines {
       return answer.get_future();
     });
     return *senders_.emplace_back(
-        successor.transport->open_sender(std::string("worker:7000"), "s", successor.with_version(kDurable)));
+        successor.transport->open_sender(std::string("worker:7000"), "s", successor.with_version(options)));
   }
   /// Returns a durable stream that is attached to `b`, and has sent nothing.
-  SendStream& attach(bool accepts_new_peer = true) {
-    b.open_sink(kDurable);
-    SendStream& sender = open_by_name({.durable = true, .accepts_new_peer = accepts_new_peer});
+  SendStream& attach(const StreamOptions& options = {.durable = true, .accepts_new_peer = true}) {
+    b.open_sink({.durable = true, .receiver_name = options.receiver_name});
+    SendStream& sender = open_by_name(options);
     EXPECT_NE(bed.run_until([&] { return sender.state() == StreamState::flowing; }), kForever);
     return sender;
   }

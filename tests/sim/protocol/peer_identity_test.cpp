@@ -13,7 +13,6 @@ class PeerIdentity : public testing::Test, protected NamedPeer {};
 
 TEST_F(PeerIdentity, ANewSessionWaitsForTheNameEvenIfItsServerIsSlow) {
   SendStream& sender = attach();
-  bed.run_for(100ms);  // The next receiver must be able to prove that it is the later one.
   addresses_ = {c_.host.address()};
   lookup_time_ = 2s;
   b.restart();
@@ -38,17 +37,20 @@ TEST_F(PeerIdentity, AStreamResumesThroughAnOutageOfTheNameServer) {
   EXPECT_NE(time_to_deliver(sender, b.open_sink(kDurable)), kForever);
 }
 
-TEST_F(PeerIdentity, ANewReceiverIsServedOnlyOnceTheNameServerAnswers) {
-  SendStream& sender = attach();
-  lookup_time_ = 20s;
+const StreamOptions kNamed{.durable = true, .receiver_name = "worker"};
+const StreamOptions kNextAttempt{.durable = true, .attempt = 1, .receiver_name = "worker"};
+
+TEST_F(PeerIdentity, ANamedReceiverOnAnEmptyDiskIsServedThroughAnOutageOfTheNameServer) {
+  SendStream& sender = attach(kNamed);
+  lookup_time_ = 1h;
   b.host.kill();
   b.host.disk().replace({});
   b.restart();
-  EXPECT_NEAR(to_seconds(time_to_deliver(sender, b.open_sink(kDurable), 30s)), 20, 1);
+  EXPECT_NE(time_to_deliver(sender, b.open_sink(kNextAttempt)), kForever);
 }
 
 TEST_F(PeerIdentity, AnEmptyWorkerAtTheOldAddressOfAStaleNameIsRefused) {
-  SendStream& sender = attach(false);
+  SendStream& sender = attach(kDurable);
   b.host.kill();
   b.host.disk().replace({});
   b.restart();
@@ -56,20 +58,28 @@ TEST_F(PeerIdentity, AnEmptyWorkerAtTheOldAddressOfAStaleNameIsRefused) {
   EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
 }
 
-TEST_F(PeerIdentity, AStandbyThatTheNameListsTakesOverWhileTheLeaseRuns) {
+TEST_F(PeerIdentity, AStandbyThatTheNameListsTakesOverByItsAttempt) {
   addresses_.push_back(c_.host.address());
-  SendStream& sender = attach(false);
+  SendStream& sender = attach(kNamed);
   b.host.kill();
-  EXPECT_LT(time_to_deliver(sender, c_.open_sink(kDurable)), kSuccessorsWait + 2s);
+  EXPECT_LT(time_to_deliver(sender, c_.open_sink(kNextAttempt)), kSuccessorsWait + 2s);
 }
 
-TEST_F(PeerIdentity, AStandbyThatComesAfterTheLeaseIsRefused) {
+TEST_F(PeerIdentity, AStandbyWithoutAnAttemptIsRefusedAndOnlyTheTimeoutFailsTheSender) {
   addresses_.push_back(c_.host.address());
-  SendStream& sender = attach(false);
+  const Sink& sink = b.open_sink(kSeekable);
+  const Sink& standby = c_.open_sink({.durable = true, .timeout = kForever, .seekable = true});
+  SendStream& sender = open_by_name(kSeekable);
+  ASSERT_NE(time_to_deliver(sender, sink), kForever);
+  bed.run_for(100ms);
+  b.host.pause();
+  bed.run_for(5s);
+  b.host.resume();
+  EXPECT_LT(time_to_deliver(sender, sink), 3s);
   b.host.kill();
-  bed.run_for(kLease);
-  EXPECT_EQ(time_to_deliver(sender, c_.open_sink(kDurable)), kForever);
-  EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
+  EXPECT_EQ(time_to_deliver(sender, standby, 31s), kForever);
+  ASSERT_EQ(failure_of(sender), ErrorCode::fenced);
+  EXPECT_THAT(sender.status().error->what(), testing::HasSubstr("`attempt`"));
 }
 
 enum class Away : uint8_t { both_frozen, sender_frozen, both_cut_off };
@@ -77,25 +87,20 @@ enum class Away : uint8_t { both_frozen, sender_frozen, both_cut_off };
 class AbsentPair : public PeerIdentity, public testing::WithParamInterface<std::tuple<Away, Duration>> {
  protected:
   /// The name server gives `addresses` only once the ends are back.
-  bool delivers_after_an_absence(
-      const std::vector<Address>& addresses, const std::function<void()>& meanwhile = [] {}) {
+  bool delivers_after_an_absence(const std::vector<Address>& addresses) {
     const auto [away, time] = GetParam();
     const Sink& sink = b.open_sink(kDurable);
     SendStream& sender = open_by_name(kDurable);
     bed.run_for(110ms);
-    sender_ = &sender;
     away == Away::both_cut_off ? cut_both_ways() : a.host.pause();
     if (away == Away::both_frozen) b.host.pause();
     bed.run_for(time);
-    meanwhile();
     addresses_ = addresses;
     lookup_time_ = 20ms;
     bed.filter = nullptr;
     for (Machine* machine : {&a, &b}) machine->host.resume();
     return time_to_deliver(sender, sink) != kForever;
   }
-
-  SendStream* sender_ = nullptr;
 };
 
 INSTANTIATE_TEST_SUITE_P(, AbsentPair,
@@ -106,20 +111,6 @@ TEST_P(AbsentPair, GoesOnIfTheNameStillLeadsThere) { EXPECT_TRUE(delivers_after_
 
 TEST_P(AbsentPair, GoesOnIfTheNameIsGone) { EXPECT_TRUE(delivers_after_an_absence({})); }
 
-TEST_P(AbsentPair, DeliversNothingOnceTheNameHasMoved) { EXPECT_FALSE(delivers_after_an_absence({c_.host.address()})); }
-
-TEST_P(AbsentPair, AsksAStandbyFirstAndSparesItsOtherStreams) {
-  const Sink& log_sink = b.open_sink({}, "log");
-  SendStream& log = open_by_name({}, "log");
-  EXPECT_FALSE(delivers_after_an_absence({b.host.address(), c_.host.address()}, [this] {
-    bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
-    const Sink& standby = c_.open_sink(kDurable);
-    EXPECT_NE(time_to_deliver(open_successor(), standby), kForever);
-  }));
-  EXPECT_EQ(failure_of(*sender_), ErrorCode::fenced);
-  EXPECT_LT(time_to_deliver(log, log_sink), 100ms);
-}
-
 TEST_P(AbsentPair, GoesOnBesideAnIdleStandby) {
   const Sink& log_sink = b.open_sink({}, "log");
   SendStream& log = open_by_name({}, "log");
@@ -127,7 +118,7 @@ TEST_P(AbsentPair, GoesOnBesideAnIdleStandby) {
   EXPECT_LT(time_to_deliver(log, log_sink), 100ms);
 }
 
-TEST_F(PeerIdentity, AVisitGivesNoStreamToAStandbyThatWaits) {
+TEST_F(PeerIdentity, APauseGivesNoStreamToAStandbyThatWaits) {
   const Sink& sink = b.open_sink(kDurable);
   const Sink& later = b.open_sink({}, "later");
   SendStream& sender = open_by_name(kDurable);
@@ -143,25 +134,12 @@ TEST_F(PeerIdentity, AVisitGivesNoStreamToAStandbyThatWaits) {
   EXPECT_NE(time_to_deliver(sender, sink), kForever);
 }
 
-TEST_F(PeerIdentity, AStandbyTakesOverIfTheReceiverDiesDuringAVisit) {
-  SendStream& sender = attach();
-  bed.run_for(100ms);
-  addresses_.push_back(c_.host.address());
-  const Sink& standby = c_.open_sink(kDurable);
-  cut_both_ways();
-  bed.run_for(4s);
-  bed.filter = nullptr;
-  ASSERT_NE(bed.run_until([&] { return sender.status().peer == c_.host.address(); }), kForever);
-  b.host.kill();
-  EXPECT_LT(time_to_deliver(sender, standby), kSuccessorsWait + 2s);
-}
-
 TEST_P(AbsentPair, GoesOnBesideADeadStandby) {
   c_.host.kill();
   EXPECT_TRUE(delivers_after_an_absence({c_.host.address(), b.host.address()}));
 }
 
-TEST_F(PeerIdentity, OpenBugAStandbyDelaysDataAfterALongCut) {
+TEST_F(PeerIdentity, AStandbyDelaysNoDataAfterALongCut) {
   addresses_.push_back(c_.host.address());
   const Sink& sink = b.open_sink(kDurable);
   SendStream& sender = open_by_name(kDurable);
@@ -169,9 +147,7 @@ TEST_F(PeerIdentity, OpenBugAStandbyDelaysDataAfterALongCut) {
   cut_both_ways();
   bed.run_for(kLease + 1s);
   bed.filter = nullptr;
-  const Duration stall = time_to_deliver(sender, sink);
-  EXPECT_LT(stall, 1500ms);
-  expect_known_fault(stall > 250ms, "data moves after " + to_string(stall));
+  EXPECT_LT(time_to_deliver(sender, sink), 250ms);
 }
 
 TEST_F(PeerIdentity, OpenBugASuccessorHearsNobodyWhileItsPredecessorAnswers) {
@@ -190,37 +166,47 @@ TEST_F(PeerIdentity, OpenBugASuccessorHearsNobodyWhileItsPredecessorAnswers) {
 class MovedWorker : public PeerIdentity {
  protected:
   /// The worker on `c_` has waited there in vain for a sender. It now restarts with its state on `machine`.
-  const Sink& move_to(Machine& machine) {
-    c_.open_sink(kDurable);
+  const Sink& move_to(Machine& machine, const StreamOptions& options = kDurable) {
+    c_.open_sink(options);
     bed.run_for(1s);
     c_.host.kill();
     b.host.kill();
     machine.host.kill();
     machine.host.disk().replace(sim::SimulatedDisk::Files(c_.host.disk().files()));
     machine.restart();
-    return machine.open_sink(kDurable);
+    return machine.open_sink(options);
   }
 };
 
-TEST_F(MovedWorker, IsRefusedAtTheOldAddressOfAStaleName) {
-  SendStream& sender = attach();
-  const Sink& wrong = move_to(b);
-  EXPECT_EQ(time_to_deliver(sender, wrong, 31s), kForever);
+TEST_F(MovedWorker, IsRefusedAtTheOldAddressOfAStaleNameWhateverItsAttempt) {
+  SendStream& sender = attach(kNamed);
+  const StreamOptions another{.durable = true, .attempt = 1, .receiver_name = "another"};
+  EXPECT_EQ(time_to_deliver(sender, move_to(b, another), 31s), kForever);
   ASSERT_EQ(failure_of(sender), ErrorCode::peer_silent);
-  EXPECT_THAT(sender.status().error->what(), testing::HasSubstr("out of date"));
+  EXPECT_THAT(sender.status().error->what(), testing::HasSubstr("`receiver_name`"));
   senders_.clear();
   b.restart();
-  EXPECT_EQ(time_to_deliver(open_by_name(kDurable), b.open_sink(kDurable)), kForever);
+  EXPECT_EQ(time_to_deliver(open_by_name(kNamed), b.open_sink(another)), kForever);
+}
+
+TEST_F(MovedWorker, IsRefusedThereWithoutANameToo) {
+  SendStream& sender = attach(kDurable);
+  const StreamOptions later{.durable = true, .attempt = 1};
+  EXPECT_EQ(time_to_deliver(sender, move_to(b, later), 31s), kForever);
+  EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
+  senders_.clear();
+  b.restart();
+  EXPECT_EQ(time_to_deliver(open_by_name(kDurable), b.open_sink(later)), kForever);
 }
 
 TEST_F(MovedWorker, KeepsASenderThatHadFinishedFromFinishingAlone) {
-  attach().finish();
+  attach(kDurable).finish();
   bed.run_for(1s);
   senders_.clear();
   move_to(b);
   const SendStream& sender = open_by_name(kDurable);
   bed.run_for(31s);
-  EXPECT_EQ(failure_of(sender), ErrorCode::peer_silent);
+  EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
   EXPECT_TRUE(sender.peer_details().peer_heard);
 }
 
@@ -332,77 +318,15 @@ TEST_F(CutOfTheNameServer, FailsNoEndIfThatServerStaysAway) {
   EXPECT_NE(time_to_deliver(sender_, sink_), kForever);
 }
 
-TEST_F(CutOfTheNameServer, FailsNoEndWhileStandbysAreAsked) {
+TEST_F(CutOfTheNameServer, FailsNoEndIfTheNameListsStandbys) {
   cut_for(29500ms);
   lookup_time_ = 1ms;
   addresses_ = {b.host.address(), c_.host.address().with_port(1), c_.host.address()};
   EXPECT_NE(time_to_deliver(sender_, sink_), kForever);
 }
 
-TEST_F(CutOfTheNameServer, CostsOneWaitForThatServerHoweverManyStandbysThereAre) {
-  addresses_ = {b.host.address(), c_.host.address(), bed.add_machine().host.address()};
-  cut_both_ways();
-  bed.run_for(2s);
-  bed.filter = nullptr;
-  ASSERT_NE(time_to_deliver(sender_, sink_), kForever);
-  cut_for(4s);
-  EXPECT_LT(time_to_deliver(sender_, sink_, 30s), 10s);
-}
-
-TEST_F(PeerIdentity, ATourEndsThoughStandbysOnlyShakeHands) {
-  const Sink& sink = b.open_sink(kDurable);
-  SendStream& sender = open_by_name(kDurable);
-  ASSERT_NE(time_to_deliver(sender, sink), kForever);
-  for (int count = 0; count < 4; ++count) addresses_.push_back(bed.add_machine().host.address());
-  bed.filter = [this](const sim::Datagram& packet) {
-    return packet.to == a.host.id() || packet.to == b.host.id() || packet.bytes[0] == std::byte{kind::kHello};
-  };
-  a.host.pause();
-  bed.run_for(4s);
-  a.host.resume();
-  EXPECT_NE(time_to_deliver(sender, sink, 20s), kForever);
-}
-
-TEST_F(PeerIdentity, InquiriesRestartAnAbandonedReceiversTimeoutOnlyOnce) {
-  const ReceiveStream& receiver = b.open_receiver({{.durable = true, .timeout = 6s}});
-  open_by_name(kDurable);
-  bed.run_for(1s);
-  a.host.pause();
-  addresses_ = {c_.host.address().with_port(1)};
-  bed.run_for(3500ms);
-  a.host.resume();
-  EXPECT_LT(bed.run_until([&] { return failure_of(receiver) == ErrorCode::peer_silent; }), 6500ms);
-}
-
-// The successor's host is slow, so it answers only 0.3 s after the old receiver, wherever the search then stands.
-TEST(Tour, GivesEachAddressItsWholeTimeAfterASilence) {
-  for (Duration cut = 1200ms; cut < 2500ms; cut += 50ms) {
-    struct History : NamedPeer {
-      explicit History(Duration cut) {
-        const Sink& sink = b.open_sink(kDurable);
-        SendStream& sender = open_by_name(kDurable);
-        bed.run_for(110ms);
-        addresses_.push_back(c_.host.address());
-        a.host.pause();
-        const Sink& standby = c_.open_sink(kDurable);
-        EXPECT_NE(time_to_deliver(open_successor(), standby), kForever);
-        bed.run_for(4s);
-        c_.host.pause();
-        a.host.resume();
-        bed.run_for(20ms);
-        b.host.pause();
-        bed.run_for(cut);
-        b.host.resume();
-        bed.run_for(300ms);
-        c_.host.resume();
-        EXPECT_EQ(time_to_deliver(sender, sink), kForever) << to_string(cut);
-      }
-    } history(cut);
-  }
-}
-
-// A receiver is left only after a second of silence, wherever in the tour that begins.
-TEST(Tour, ReturnsToAReceiverThatIsBrieflySilent) {
+// A receiver is left only after a second of silence.
+TEST(Standby, GetsNothingWhileTheReceiverIsBrieflySilent) {
   for (Duration delay = 0ms; delay < 1500ms; delay += 50ms) {
     struct History : NamedPeer {
       explicit History(Duration delay) {
@@ -424,28 +348,12 @@ TEST(Tour, ReturnsToAReceiverThatIsBrieflySilent) {
   }
 }
 
-TEST_F(PeerIdentity, ATourThatAFailoverBrokeOffDoesNotComeBack) {
-  SendStream& sender = attach();
-  bed.run_for(100ms);
-  addresses_.push_back(c_.host.address());
-  const Sink& standby = c_.open_sink(kDurable);
-  cut_both_ways();
-  bed.run_for(4s);
-  bed.filter = nullptr;
-  ASSERT_NE(bed.run_until([&] { return sender.status().peer == c_.host.address(); }), kForever);
-  b.host.kill();
-  addresses_ = {c_.host.address()};
-  ASSERT_NE(time_to_deliver(sender, standby), kForever);
-  addresses_.push_back(b.host.address());
-  EXPECT_LT(time_to_deliver(open_by_name({}, "later"), c_.open_sink({}, "later")), 100ms);
-}
-
 class OneWayCut : public PeerIdentity, public testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(, OneWayCut, testing::Bool(), [](auto& test) { return test.param ? "Reopened" : "Kept"; });
 
-// The commit's news reaches a sender that has lost its lease, while its own packets are still lost.
-TEST_P(OneWayCut, LeavesNoFlowMuteWhileItOwesVisits) {
+// The commit's news reaches the sender while its own packets are still lost.
+TEST_P(OneWayCut, LeavesNoFlowMute) {
   addresses_.push_back(c_.host.address().with_port(1));
   ReceiveStream& receiver = b.open_receiver({kDurable});
   SendStream* sender = &open_by_name(kDurable);
@@ -464,23 +372,6 @@ TEST_P(OneWayCut, LeavesNoFlowMuteWhileItOwesVisits) {
   bed.filter = nullptr;
   EXPECT_LT(bed.run_until([&] { return sender->acknowledged() == end && sender->state() == StreamState::flowing; }),
             1500ms);
-}
-
-TEST_F(PeerIdentity, ALookupDuringAOneWayCutSettlesNoDoubt) {
-  ReceiveStream& receiver = b.open_receiver({kDurable});
-  SendStream& sender = open_by_name(kDurable);
-  sender.send({messages[0]});
-  bed.run_for(100ms);
-  const Cursor end = receiver.receive().value().end;
-  bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
-  addresses_ = {};
-  bed.run_for(3500ms);
-  receiver.commit(end);
-  bed.run_for(1500ms);
-  addresses_ = {c_.host.address()};
-  bed.filter = nullptr;
-  sender.send({messages[1]});
-  EXPECT_EQ(bed.run_until([&] { return receiver.has_message(); }), kForever);
 }
 
 class EphemeralBesideAStandby : public PeerIdentity {
@@ -531,19 +422,6 @@ TEST_F(EphemeralBesideAStandby, FailsSoonIfTheNameDropsItsReceiver) {
   bed.run_for(3s);
   addresses_ = {c_.host.address()};
   EXPECT_LT(time_to_fail(), 1500ms);
-}
-
-TEST_F(PeerIdentity, AStandbyThatWasToldOfALaterAttemptFencesAnAbsentSender) {
-  const Sink& sink = b.open_sink(kDurable);
-  SendStream& sender = open_by_name(kDurable);
-  EXPECT_NE(time_to_deliver(sender, sink), kForever);
-  a.host.pause();
-  addresses_.push_back(c_.host.address());
-  c_.open_sink({.durable = true, .attempt = 1, .peer_attempt = 1});
-  bed.run_for(4s);
-  a.host.resume();
-  EXPECT_EQ(time_to_deliver(sender, sink), kForever);
-  EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
 }
 
 TEST_F(PeerIdentity, AnEchoIsNoPeer) {

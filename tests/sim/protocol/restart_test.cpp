@@ -26,6 +26,7 @@ TEST_F(Restart, ReceiverGetsAgainOnlyWhatItHadNotCommitted) {
 }
 
 TEST_F(Restart, WipedSenderSendsNothingTwice) {
+  accept_new_peers();
   deliver_all(kDurable);
   wipe(a);
   sender = &a.open_sender(b, kDurable);
@@ -153,6 +154,7 @@ TEST_F(Restart, FinishedReceiverFailsIfItsNextSenderHasOtherBytes) {
 }
 
 TEST_F(Restart, FinishedReceiverSavesAnEpochBeforeItNamesItUnlessItsDiskHangs) {
+  accept_new_peers();
   deliver_all(kDurable);
   sender->finish();
   ASSERT_TRUE(finishes(*sender, *sink));

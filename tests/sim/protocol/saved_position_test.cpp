@@ -67,6 +67,7 @@ TEST_F(SavedEnd, IsNoProofForAnotherReceiver) {
 }
 
 TEST_F(SavedEnd, IsNoProofOnceTheReceiverHasLostIt) {
+  accept_new_peers();
   b.open_sink(kHasty);
   sender = &a.open_sender(b, kHasty);
   ASSERT_NE(bed.run_until([&] { return sender->seek_request().has_value(); }), kForever);
@@ -79,6 +80,7 @@ TEST_F(SavedEnd, IsNoProofOnceTheReceiverHasLostIt) {
 }
 
 TEST_F(SavedEnd, IsNoProofBesideAReceiverThatDiesBeforeItsAnswer) {
+  accept_new_peers();
   b.host.disk().hang_until(bed.now() + 1h);
   b.open_sink(kHasty);
   sender = &a.open_sender(b, kHasty);
@@ -88,6 +90,7 @@ TEST_F(SavedEnd, IsNoProofBesideAReceiverThatDiesBeforeItsAnswer) {
 }
 
 TEST_F(SavedEnd, WaitsForASlowReceiver) {
+  accept_new_peers();
   b.host.disk().hang_until(bed.now() + 2s);
   b.open_sink(kHasty);
   sender = &a.open_sender(b, kHasty);
@@ -124,6 +127,7 @@ class LongSavedEnd : public DeliveredStream, public testing::WithParamInterface<
   static constexpr std::array kRecord{std::byte{1}};
 
   LongSavedEnd() {
+    accept_new_peers();
     sink = &b.open_sink(kHasty);
     sender = &a.open_sender(b, kHasty);
     send_until(kCount);
@@ -269,6 +273,7 @@ TEST_F(SavedPosition, AtTheEndIsNoProofAfterAReportedLossUntilTheReceiverHasItAg
 }
 
 TEST_F(SavedPosition, OfTheApplicationIsNotSoughtBackFromUnlessBothEndsAgree) {
+  accept_new_peers();
   deliver_all(kDurable);
   const Cursor place = sender->acknowledged();
   wipe(a);
@@ -302,6 +307,7 @@ TEST_F(SavedPosition, IsNotTakenForACursorThatWasQueuedWithOtherBytes) {
 }
 
 TEST_F(SavedPosition, VouchesForRepeatedStepsThatTheReceiverHasForgotten) {
+  accept_new_peers();
   deliver_all(kDurable);
   const Cursor place = sink->stream->committed();
   a.restart();
@@ -344,6 +350,7 @@ TEST_F(SavedPosition, GivesNoDigestToACursorOfAnotherRun) {
 }
 
 TEST_F(SavedPosition, KeepsOtherBytesFromAReceiverThatIsRepaired) {
+  accept_new_peers();
   for (const size_t size : {size_t{100}, messages[2].size()}) {
     wipe(a);
     wipe(b);
@@ -421,6 +428,7 @@ TEST_F(SavedPosition, IsAskedForAlthoughTheSenderHasSoughtBefore) {
 
 // The commit is compared while the last message is still being digested.
 TEST_F(SavedPosition, OfAReceiverMayFollowACommitAtAnotherBoundary) {
+  accept_new_peers();
   const std::vector<std::byte> source = random_bytes(12 << 20);
   const auto send_with_first = [&](size_t length) {
     SendStream& stream = a.open_sender(b, kSeekable);

@@ -1,45 +1,24 @@
-// Which of several processes and states may hold an end of a stream.
-#include "durable/lease.h"
-#include "protocol/delivered_stream.h"
+// Which of several processes and states may hold an end of a stream. faults/successions_test.cpp plays every short
+// history.
+#include "protocol/replacement.h"
 
 namespace taketurns {
 namespace {
 
-class Succession : public DeliveredStream {
+using testing::HasSubstr;
+
+class Succession : public Replacement {
  protected:
-  /// It stays paused afterwards.
-  void open_a_sender_that_is_paused(const StreamOptions& options, Duration after, Duration pause) {
-    sender = &a.open_sender(b, options);
-    bed.run_for(after);
+  /// It is paused before it has heard anybody, and its successor is then served.
+  const SendStream& leave_a_sleeper(const StreamOptions& its_own, const StreamOptions& later) {
+    const SendStream& sleeper = a.open_sender(b, its_own);
+    bed.run_for(100ms);
     a.host.pause();
-    bed.run_for(pause);
-  }
-  /// Opens a sender that is paused before it has heard anybody, and then its successor.
-  void open_two_senders(const StreamOptions& options) {
-    open_a_sender_that_is_paused(options, 100ms, 100ms);
-    sleeper = sender;
-    sink = &b.open_sink(options);
-    sender = &other.open_sender(b, options);
+    bed.run_for(100ms);
+    sink = &b.open_sink(its_own);
+    sender = &other.open_sender(b, later);
     bed.run_for(1s);
-  }
-  void open_two_senders_and_pause_both(const StreamOptions& options = kDurable) {
-    open_two_senders(options);
-    other.host.pause();
-  }
-  /// The receiver's host stays down.
-  void deliver_and_lose_both_ends(bool sender_keeps_disk) {
-    deliver_all(kDurable);
-    b.host.kill();
-    sender_keeps_disk ? a.restart() : wipe(a);
-  }
-  /// For this long, the address of `b` leads to a receiver on `other`.
-  void deliver_to_a_stand_in_for(Duration time) {
-    move_address(b, other);
-    other.open_sink(kSeekable);
-    sender = &a.open_sender(b, kAccepting);
-    send_all(*sender);
-    bed.run_for(time);
-    bed.filter = nullptr;
+    return sleeper;
   }
   void expect_that_the_successor_finishes() {
     bed.run_for(2s);
@@ -48,462 +27,148 @@ class Succession : public DeliveredStream {
     EXPECT_TRUE(finishes(*sender, *sink));
     EXPECT_EQ(sink->messages, messages);
   }
-  void expect_that_the_sleeper_is_fenced_while_its_successor_is_away() {
-    sink = &b.open_sink(kDurable);
-    a.host.resume();
-    bed.run_for(20s);
-    EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
-    other.host.resume();
-    bed.filter = nullptr;
-    expect_that_the_successor_finishes();
-  }
-  void cut_off(const Machine& machine) {
-    bed.filter = [id = machine.host.id()](const sim::Datagram& packet) { return packet.from != id && packet.to != id; };
-  }
-  static void reboot(Machine& machine) {
-    machine.host.disk().lose_power();
-    machine.restart();
-  }
-
-  Machine& other = bed.add_machine();
-  SendStream* sleeper = nullptr;
 };
 
-TEST_F(Succession, SenderThatWakesBeforeItsFirstAnswerIsFenced) {
-  open_two_senders(kDurable);
-  a.host.resume();
-  expect_that_the_successor_finishes();
-  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
-}
-
-TEST_F(Succession, SenderThatWakesDoesNotFailAnEphemeralStream) {
-  open_two_senders({});
-  a.host.resume();
-  expect_that_the_successor_finishes();
-}
-
-TEST_F(Succession, SenderThatWakesYieldsToTheHolderOfARestartedReceiver) {
-  open_two_senders_and_pause_both();
-  b.restart();
-  sink = &b.open_sink(kDurable);
-  a.host.resume();
-  bed.run_for(700ms);
-  other.host.resume();
-  expect_that_the_successor_finishes();
-}
-
-TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayWhenTheReceiverRestarts) {
-  open_two_senders_and_pause_both();
-  b.restart();
-  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
-}
-
-TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayWhenTheReceiversHostReboots) {
-  open_two_senders(kDurable);
-  cut_off(other);
-  reboot(b);
-  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
-}
-
-// The restored receiver issues the same epochs again, so the old sender's prove nothing.
-TEST_F(Succession, SenderFromBeforeARestoreDoesNotReplaceItsSuccessor) {
-  for (const int restarts : {1, 2, 3}) {
-    for (const bool is_frozen : {true, false}) {
-      for (const std::string_view receiver : {"stays", "restarts", "reboots"}) {
-        SCOPED_TRACE(testing::Message() << restarts << is_frozen << receiver);
-        for (Machine* machine : {&a, &b, &other}) wipe(*machine);
-        deliver_all(kDurable);
-        const std::array checkpoint{a.host.disk().files(), b.host.disk().files()};
-        for (int run = 0; run < restarts; ++run) {
-          a.restart();
-          sleeper = &a.open_sender(b, kDurable);
-          bed.run_for(100ms);
+TEST_F(Succession, OwnFolderNeedsNoStatementThoughThePowerFailsAtAnyMoment) {
+  for (const bool is_first_start : {true, false}) {
+    for (const std::vector<Machine*>& failing : {std::vector{&a}, std::vector{&b}, std::vector{&a, &b}}) {
+      for (Duration delay{}; delay < 12ms; delay += 200us) {
+        SCOPED_TRACE(testing::Message() << is_first_start << ' ' << failing.size() << ' ' << to_string(delay));
+        is_first_start ? wipe_all() : start_afresh(kSeekable);
+        for (Machine* machine : {&a, &b}) machine->restart(), open_on(*machine, kSeekable);
+        for (int cut = 0; cut < 4; ++cut) {
+          bed.run_for(delay);
+          for (Machine* machine : failing) restart_after(Mishap::reboot, *machine), open_on(*machine, kSeekable);
         }
-        is_frozen ? a.host.pause() : cut_off(a);
-        replace_disk(other, checkpoint[0]);
-        replace_disk(b, checkpoint[1]);
-        b.open_sink(kDurable);
-        sender = &other.open_sender(b, kDurable);
-        bed.run_for(2s);
-        cut_off(other);
-        if (receiver != "stays") {
-          receiver == "reboots" ? reboot(b) : b.restart();
-          b.open_sink(kDurable);
-        }
-        a.host.resume();
-        bed.run_for(3s);
-        EXPECT_NE(sleeper->state(), StreamState::flowing);
-        bed.filter = nullptr;
-        bed.run_for(receiver == "reboots" ? kSuccessorsWait + 1s : 1s);
-        EXPECT_EQ(sender->state(), StreamState::flowing);
+        deliver_more();
       }
     }
   }
 }
 
-TEST_F(Succession, SenderThatWakesYieldsToAHolderThatARestoredReceiverHasForgotten) {
-  deliver_all(kDurable);
-  const sim::SimulatedDisk::Files backup = b.host.disk().files();
-  replace_disk(other, a.host.disk().files());
-  a.restart();
-  cut_off(a);
-  sleeper = &a.open_sender(b, kDurable);
-  bed.run_for(100ms);
-  a.host.pause();
-  sender = &other.open_sender(b, kAccepting);
-  bed.run_for(1s);
-  cut_off(other);
-  replace_disk(b, backup);
-  b.open_sink(kDurable);
-  a.host.resume();
-  bed.run_for(250ms);
-  EXPECT_EQ(sleeper->state(), StreamState::opening);
-  bed.filter = nullptr;
-  bed.run_for(kSuccessorsWait + 2s);
-  EXPECT_EQ(sender->state(), StreamState::flowing);
-  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
+TEST_F(Succession, OwnFolderNeedsNoHigherAttemptInAJobThatCountsAfresh) {
+  for (Machine* machine : {&a, &b}) open_on(*machine, at_attempt(3, 3));
+  deliver_more();
+  for (Machine* machine : {&a, &b}) restart_after(Mishap::reboot, *machine), open_on(*machine, at_attempt(0, 0));
+  deliver_more();
 }
 
-TEST_F(Succession, PausedSuccessorIsAdmittedWithinAShortTimeout) {
-  const StreamOptions hasty{.durable = true, .timeout = 1s};
-  for (const bool keeps_disk : {true, false}) {
-    wipe(a);
-    wipe(b);
-    deliver_and_lose_both_ends(keeps_disk);
-    open_a_sender_that_is_paused(hasty, 50ms, 600ms);
-    a.host.resume();
-    b.restart();
-    b.open_sink(keeps_disk ? kDurable : hasty);
-    bed.run_for(2s);
-    EXPECT_EQ(sender->state(), StreamState::flowing) << keeps_disk;
-  }
-}
-
-// The successor has slept as long, so it may have one of its own.
-TEST_F(Succession, TwoSendersThatSleptThroughARebootAreBothFenced) {
-  open_two_senders_and_pause_both();
-  reboot(b);
-  b.open_sink(kDurable);
-  for (Machine* machine : {&a, &other}) {
-    machine->host.resume();
-    bed.run_for(10s);
-  }
-  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
-  EXPECT_EQ(failure_of(*sender), ErrorCode::fenced);
-}
-
-TEST_F(Succession, SenderThatWakesDoesNotSeemYoungerForAnOfferThatIsDelayed) {
-  deliver_all(kDurable);
-  // The sleeper's first Offer will quote an epoch that is high enough.
-  wipe(b);
-  a.restart();
-  sleeper = &a.open_sender(b, kDurable);
-  bed.run_for(100ms);
-  a.host.pause();
-  bed.run_for(100ms);
-  sink = &b.open_sink(kDurable);
-  sender = &other.open_sender(b, kDurable);
-  bed.run_for(300ms);
-  b.host.pause();
-  a.host.resume();
-  bed.run_for(1s);
-  b.host.resume();
-  expect_that_the_successor_finishes();
-  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
-}
-
-// No clock that can be trusted spans a reboot.
-TEST_F(Succession, SenderThatWakesFromAShortPauseIsFencedByARebootedReceiver) {
-  open_a_sender_that_is_paused(kDurable, 100ms, 100ms);
-  sleeper = sender;
-  b.open_sink(kDurable);
-  sender = &other.open_sender(b, kDurable);
-  bed.run_for(300ms);
-  cut_off(other);
-  reboot(b);
-  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
-}
-
-TEST_F(Succession, PausedSuccessorIsAdmittedByARebootedReceiverOnlyWithinItsLease) {
-  for (const bool keeps_disk : {true, false}) {
-    for (const Duration pause : {2900ms, 5000ms}) {
-      wipe(a);
-      wipe(b);
-      deliver_and_lose_both_ends(keeps_disk);
-      open_a_sender_that_is_paused(kDurable, 100ms, pause);
-      a.host.resume();
-      reboot(b);
-      b.open_sink(kDurable);
-      bed.run_for(kSuccessorsWait + 2s);
-      EXPECT_EQ(sender->state(), pause < 3s ? StreamState::flowing : StreamState::failed);
+TEST_F(Succession, NoPauseOrJumpOfAClockFencesAnEndThatHasNoSuccessor) {
+  for (Machine* frozen : {&a, &b}) {
+    Machine& peer = frozen == &a ? b : a;
+    for (const Mishap mishap : kMishaps) {
+      for (const bool has_attached : {true, false}) {
+        SCOPED_TRACE(testing::Message() << (frozen == &a) << static_cast<int>(mishap) << has_attached);
+        const StreamOptions& options = mishap == Mishap::wipe && has_attached ? kAccepting : kSeekable;
+        has_attached ? start_afresh(options) : (wipe_all(), open_on(*frozen, options));
+        const sim::SimulatedDisk::Files backup = peer.host.disk().files();
+        bed.run_for(100ms);
+        frozen->host.jump_clock(1h);
+        frozen->host.pause();
+        peer.host.kill();
+        bed.run_for(20s);
+        restart_after(mishap, peer, backup);
+        open_on(peer, options);
+        bed.run_for(5s);
+        frozen->host.resume();
+        deliver_more();
+      }
     }
   }
 }
 
-// Nothing that the receiver has tells it of the successor.
-TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayAfterARestore) {
-  const sim::SimulatedDisk::Files backup = b.host.disk().files();
-  open_two_senders_and_pause_both(kAccepting);
-  replace_disk(b, backup);
-  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
-}
-
-TEST_F(Succession, PausedSuccessorOnAnEmptyDiskIsAdmittedByARestartedReceiver) {
-  deliver_and_lose_both_ends(false);
-  open_a_sender_that_is_paused(kDurable, 100ms, 2s);
-  b.restart();
-  sink = &b.open_sink(kDurable);
-  a.host.resume();
-  bed.run_for(2s);
-  EXPECT_EQ(sender->state(), StreamState::flowing);
-}
-
-TEST_F(Succession, PausedSuccessorIsAdmittedByAReceiverThatReturnsLongAfterThePause) {
-  deliver_and_lose_both_ends(false);
-  open_a_sender_that_is_paused(kDurable, 100ms, 1s);
-  a.host.resume();
-  bed.run_for(4s);
-  b.restart();
-  b.open_sink(kDurable);
-  bed.run_for(2s);
-  EXPECT_EQ(sender->state(), StreamState::flowing);
-}
-
-TEST_F(Succession, HolderIsKnownToARestartedReceiverAfterALongPause) {
-  deliver_all(kDurable);
-  a.host.pause();
-  bed.run_for(10s);
-  b.restart();
-  b.open_sink(kDurable);
-  a.host.resume();
-  bed.run_for(500ms);
-  EXPECT_EQ(sender->state(), StreamState::flowing);
-}
-
-TEST_F(Succession, HolderIsKnownByItsEpochToAReceiverThatRestartedBeforeDatingIt) {
-  deliver_all(kDurable);
-  wipe(a);
-  sender = &a.open_sender(b, kDurable);
-  bed.filter = [this](const sim::Datagram&) { return sender->state() == StreamState::opening; };
-  bed.run_for(100ms);
-  ASSERT_EQ(sender->state(), StreamState::flowing);
-  a.host.jump_clock(1h);
-  b.restart();
-  const Sink& restarted = b.open_sink(kDurable);
-  bed.filter = nullptr;
-  bed.run_for(2s);
-  EXPECT_EQ(restarted.stream->state(), StreamState::flowing);
-}
-
-TEST_F(Succession, ReceiverThatWakesFromAShortPauseIsFencedByARestartedSender) {
-  const Sink& stale = b.open_sink(kSeekable);
-  bed.run_for(10ms);
-  b.host.pause();
-  bed.run_for(100ms);
-  deliver_to_a_stand_in_for(300ms);
-  b.host.resume();
-  a.restart();
-  sender = &a.open_sender(b, kSeekable);
-  bed.run_for(20s);
-  EXPECT_EQ(failure_of(*stale.stream), ErrorCode::fenced);
-  EXPECT_FALSE(sender->seek_request());
-}
-
-TEST_F(Succession, ReceiverThatWakesBeforeItsFirstOfferIsFenced) {
-  const Sink& stale = b.open_sink(kSeekable);
-  bed.run_for(1ms);
-  b.host.pause();
-  bed.run_for(1s);
-  deliver_to_a_stand_in_for(100ms);
-  b.host.resume();
-  bed.run_for(2s);
-  EXPECT_EQ(failure_of(*stale.stream), ErrorCode::fenced);
-  EXPECT_EQ(sender->acknowledged().messages, messages.size());
-  EXPECT_FALSE(sender->seek_request());
-}
-
-// A finished receiver cannot fail, so it goes on admitting each sender in turn, and keeps it waiting for the save.
-TEST_F(Succession, FinishedReceiverThatWakesKeepsNoTwoSendersWaitingForEver) {
-  const StreamOptions hasty{.durable = true, .timeout = 3s};
-  deliver_and_finish(hasty);
-  a.restart();
-  b.restart();
-  b.open_sink(hasty);
-  b.open_sink({}, "another");  // A process notices a freeze only if it has a timer.
-  bed.run_for(10ms);
-  b.host.jump_clock(1h);  // It now looks like one that has slept since before the last holder.
-  const std::array senders{&a.open_sender(b, hasty), &clone(a).open_sender(b, hasty)};
-  bed.run_for(4s);
-  for (const SendStream* each : senders) EXPECT_NE(each->state(), StreamState::opening);
-}
-
-TEST_F(Succession, StandbyThatIsOlderTakesOverOnlyOnceItIsReopened) {
-  const Sink& standby = b.open_sink(kSeekable);
-  bed.run_for(1s);
-  deliver_to_a_stand_in_for(100ms);
-  EXPECT_EQ(bed.run_until([&] { return sender->seek_request().has_value(); }, 20s), kForever);
-  ASSERT_EQ(failure_of(*standby.stream), ErrorCode::fenced);
-  EXPECT_THAT(standby.stream->status().error->what(), testing::HasSubstr("reopen"));
-  b.restart();
-  b.open_sink(kSeekable);
-  EXPECT_LT(bed.run_until([&] { return sender->seek_request().has_value(); }), 1s);
-}
-
-TEST_F(Succession, OlderSenderNeverReplacesASuccessorThatIsPaused) {
-  sink = &b.open_sink(kDurable);
-  cut_off(a);
-  sleeper = &a.open_sender(b, kDurable);
-  bed.run_for(1s);
-  sender = &other.open_sender(b, kDurable);
-  bed.run_for(100ms);
-  bed.filter = nullptr;
-  other.host.pause();
-  bed.run_for(25s);
-  other.host.resume();
-  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
-  expect_that_the_successor_finishes();
-}
-
-TEST_F(Succession, OlderSenderDoesNotSeemYoungerOnASlowPath) {
-  std::deque<std::tuple<Time, sim::Datagram, std::vector<std::byte>>> delayed;
-  bed.filter = [&](const sim::Datagram& packet) {
-    if (packet.from != a.host.id()) return true;
-    delayed.emplace_back(bed.now() + 600ms, packet, std::vector(packet.bytes.begin(), packet.bytes.end()));
-    return false;
-  };
-  sink = &b.open_sink(kDurable);
-  sleeper = &a.open_sender(b, kDurable);
-  bed.run_for(300ms);
-  sender = &other.open_sender(b, kDurable);
-  const auto pass_on = [&] {
-    for (; !delayed.empty() && get<Time>(delayed[0]) <= bed.now(); delayed.pop_front())
-      bed.inject(get<1>(delayed[0]), get<2>(delayed[0]));
-    return sleeper->state() != StreamState::opening;
-  };
-  bed.run_until(pass_on, 25s);
-  bed.filter = nullptr;
-  ASSERT_EQ(failure_of(*sleeper), ErrorCode::fenced);
-  expect_that_the_successor_finishes();
-}
-
-TEST_F(Succession, OlderSenderNeverReplacesAHolderThatARebootedReceiverCannotDate) {
-  cut_off(a);
-  sleeper = &a.open_sender(b, kDurable);
-  bed.run_for(1s);
-  b.open_sink(kDurable);
-  sender = &other.open_sender(b, kDurable);
-  bed.run_for(100ms);
-  cut_off(other);
-  reboot(b);
-  expect_that_the_sleeper_is_fenced_while_its_successor_is_away();
-}
-
-// The successor cannot go on, since the receiver has forgotten it. Its age must still keep the predecessor out.
-TEST_F(Succession, SuccessorThatIsRefusedKeepsItsPredecessorOut) {
-  deliver_all(kSeekable);
-  sleeper = sender;
-  cut_off(a);
-  const sim::SimulatedDisk::Files backup = b.host.disk().files();
-  sender = &other.open_sender(b, kSeekable);
-  bed.run_for(5s);
-  b.host.kill();
-  bed.run_for(5s);
-  replace_disk(b, backup);
-  b.open_sink(kSeekable);
-  bed.run_for(1s);
-  bed.filter = nullptr;
-  bed.run_for(1s);
-  EXPECT_EQ(failure_of(*sender), ErrorCode::fenced);
-  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
-}
-
-TEST_F(Succession, SenderThatRestartedBeforeItsSuccessorRefusesAWipedReceiver) {
-  deliver_all(kSeekable);
-  cut_off(a);
-  a.restart();
-  sleeper = &a.open_sender(b, kSeekable);
-  bed.run_for(10ms);
-  replace_disk(other, a.host.disk().files());
-  other.open_sender(b, kSeekable).send({messages[0]});
-  ASSERT_NE(bed.run_until([&] { return sink->messages.size() > messages.size(); }), kForever);
-  other.host.pause();
-  wipe(b);
-  b.open_sink(kSeekable);
-  bed.filter = nullptr;
-  bed.run_for(2s);
-  EXPECT_EQ(failure_of(*sleeper), ErrorCode::fenced);
-}
-
-TEST_F(Succession, EndThatHasAttachedGoesOnWithAnEmptyPeerOnlyOnceItIsReopened) {
-  for (Machine* wiped : {&a, &b}) {
-    for (Machine* machine : {&a, &b}) wipe(*machine);
-    deliver_all(kSeekable);
-    const Stream& survivor = wiped == &a ? static_cast<Stream&>(*sink->stream) : *sender;
-    const auto open_on = [&](Machine& machine) {
-      machine.restart();
-      &machine == &a ? void(sender = &a.open_sender(b, kSeekable)) : void(sink = &b.open_sink(kSeekable));
-      bed.run_for(5s);
-    };
-    wipe(*wiped);
-    bed.run_for(kLease);
-    open_on(*wiped);
-    ASSERT_EQ(failure_of(survivor), ErrorCode::fenced);
-    EXPECT_THAT(survivor.status().error->what(), testing::HasSubstr("reopen"));
-    open_on(wiped == &a ? b : a);
-    sender->seek(sender->seek_request().value());
-    if (wiped == &b) send_all(*sender);
-    sender->finish();
-    EXPECT_TRUE(finishes(*sender, *sink));
-  }
-}
-
-TEST_F(Succession, StandbyDoesNotSeemYoungerForAnOfferThatWaitedAtAPausedReceiver) {
-  sleeper = &a.open_sender(b, kDurable);
-  bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
-  bed.run_for(100ms);
-  sink = &b.open_sink(kDurable);
-  sender = &other.open_sender(b, kDurable);
-  bed.run_for(100ms);
-  bed.filter = nullptr;
-  bed.run_for(1s);
-  b.host.pause();
-  bed.run_for(500ms);
-  b.host.resume();
-  expect_that_the_successor_finishes();
-}
-
-TEST_F(Succession, OlderReceiverUnderAnotherNameIsServedAtOnce) {
-  other.open_sink(kDurable);
-  bed.run_for(1s);
-  b.open_sink(kDurable);
-  a.open_sender(b, kDurable);
-  bed.run_for(100ms);
-  a.restart();
-  sender = &a.open_sender(other, kDurable);
-  bed.run_for(100ms);
-  EXPECT_EQ(sender->state(), StreamState::flowing);
-}
-
-TEST_F(Succession, StateFromAnotherHistoryFencesNobody) {
-  for (Machine* restored : {&a, &b}) {
-    for (int run = 0; run < 4; ++run) {
-      a.restart();
-      b.restart();
-      b.open_sink(kDurable);
-      a.open_sender(b, kDurable);
+TEST_F(Succession, SenderOnAnotherFolderIsToldWhatToAddAndDisturbsNobody) {
+  for (const bool is_copy : {true, false}) {
+    for (const bool accepts : {true, false}) {
+      start_afresh(kSeekable);
+      const SendStream& holder = *sender;
+      if (is_copy) replace_disk(other, a.host.disk().files());
+      const SendStream& refused = other.open_sender(b, kSeekable);
       bed.run_for(100ms);
+      EXPECT_EQ(failure_of(refused), ErrorCode::fenced);
+      EXPECT_THAT(cause_of(refused), testing::AllOf(HasSubstr("`attempt`"), HasSubstr("`accepts_new_peer`")));
+      EXPECT_LT(deliver_more(), 50ms);
+      other.restart();
+      sender =
+          &other.open_sender(b, accepts ? kAccepting : StreamOptions{.durable = true, .seekable = true, .attempt = 1});
+      deliver_more();
+      bed.run_for(1s);
+      EXPECT_EQ(failure_of(holder), ErrorCode::fenced);
     }
-    const sim::SimulatedDisk::Files backup = restored->host.disk().files();
-    wipe(a);
-    wipe(b);
-    sink = &b.open_sink(kDurable);
-    sender = &a.open_sender(b, kAccepting);
-    bed.run_for(100ms);
-    replace_disk(*restored, backup);
-    restored == &a ? void(sender = &a.open_sender(b, kDurable)) : void(sink = &b.open_sink(kDurable));
-    bed.run_for(1s);
-    EXPECT_EQ(sender->state(), StreamState::flowing);
-    EXPECT_EQ(sink->stream->state(), StreamState::flowing);
+  }
+}
+
+TEST_F(Succession, ReceiverOnACopyIsToldWhatToAddWhileItsSenderWaits) {
+  start_afresh(kSeekable);
+  b.host.pause();
+  replace_disk(other, b.host.disk().files());
+  move_address(b, other);
+  const Sink& refused = other.open_sink(kSeekable);
+  bed.run_for(5s);
+  EXPECT_EQ(failure_of(*refused.stream), ErrorCode::fenced);
+  EXPECT_THAT(cause_of(*refused.stream), HasSubstr("`attempt`"));
+  other.restart();
+  other.open_sink({.durable = true, .seekable = true, .attempt = 1});
+  deliver_more();
+}
+
+TEST_F(Succession, EmptyReceiverNeedsBothAnAttemptAndEitherANameOrTheCursor) {
+  for (const uint32_t attempt : {0, 1}) {
+    for (const std::string_view proof : {"none", "name", "cursor"}) {
+      for (const bool is_reopened : {false, true}) {
+        SCOPED_TRACE(testing::Message() << attempt << proof << is_reopened);
+        StreamOptions options{.durable = true, .seekable = true, .receiver_name = proof == "name" ? "worker" : ""};
+        start_afresh(options);
+        if (is_reopened) a.restart(), open_on(a, options);
+        options.attempt = attempt;
+        if (proof == "cursor") options.resume_from = sink->stream->committed();
+        wipe(b);
+        open_on(b, options);
+        if (attempt == 1 && proof != "none") {
+          deliver_more();
+          continue;
+        }
+        sender->send({messages[0]});
+        bed.run_for(1s);
+        EXPECT_EQ(failure_of(*sender), ErrorCode::fenced);
+        EXPECT_THAT(cause_of(*sender), testing::AllOf(HasSubstr("`attempt`"), HasSubstr("`receiver_name`")));
+        EXPECT_EQ(sink->stream->state(), StreamState::opening) << "it may be another worker";
+        EXPECT_THAT(sink->messages, testing::IsEmpty());
+      }
+    }
+  }
+}
+
+TEST_F(Succession, PairThatResumesAtItsCursorsOnEmptyFoldersIsNoNewStream) {
+  a.checks_source = true;
+  for (const auto& [senders, receivers] : {std::pair{0U, 1U}, std::pair{1U, 0U}, std::pair{1U, 1U}}) {
+    start_afresh(kSeekable);
+    const Cursor place = sink->stream->committed();
+    wipe_all();
+    open_on(a, {.durable = true, .resume_from = place, .attempt = senders});
+    open_on(b, {.durable = true, .resume_from = place, .attempt = receivers});
+    if (senders == receivers) {
+      EXPECT_GE(deliver_more(), kSuccessorsWait);
+    } else {
+      bed.run_for(100ms);
+      EXPECT_THAT(senders == 0 ? cause_of(*sender) : cause_of(*sink->stream), HasSubstr("`attempt`"));
+    }
+  }
+}
+
+TEST_F(Succession, WrongFirstReceiverIsRefusedAndKeptForItsOwnSender) {
+  for (const bool is_durable : {true, false}) {
+    for (const auto& [wanted, own] : {std::pair{"a", "b"}, std::pair{"a", ""}, std::pair{"", "b"}}) {
+      wipe_all();
+      sink = &b.open_sink({.durable = is_durable, .accepts_new_peer = true, .receiver_name = own});
+      sender = &a.open_sender(b, {.durable = is_durable, .timeout = 2s, .receiver_name = wanted});
+      send_all(*sender);
+      bed.run_for(3s);
+      EXPECT_THAT(sink->messages, testing::IsEmpty());
+      EXPECT_THAT(cause_of(*sender), HasSubstr("`receiver_name`"));
+      sender = &other.open_sender(b, {.durable = is_durable, .receiver_name = own});
+      expect_that_the_successor_finishes();
+    }
   }
 }
 
@@ -523,7 +188,228 @@ TEST_F(Succession, AnotherStreamsReceiverAtAReusedAddressIsRefused) {
   bed.run_for(3s);
   EXPECT_THAT(stranger.messages, testing::IsEmpty());
   ASSERT_EQ(failure_of(*sender), ErrorCode::peer_silent);
-  EXPECT_THAT(sender->status().error->what(), testing::HasSubstr("another name"));
+  EXPECT_THAT(cause_of(*sender), HasSubstr("another name"));
+}
+
+// A cut looks to the predecessor as a pause does that its clocks leave out.
+TEST_F(Succession, EarlierSenderIsFencedWhateverTheReceiverHasForgotten) {
+  for (const Mishap mishap : kMishaps) {
+    for (const bool is_frozen : {true, false}) {
+      for (const bool has_attached : {true, false}) {
+        SCOPED_TRACE(testing::Message() << static_cast<int>(mishap) << is_frozen << has_attached);
+        has_attached ? start_afresh(at_attempt(0, 0)) : (wipe_all(), open_on(a, at_attempt(0, 0)));
+        SendStream& predecessor = *sender;
+        cut_off(a);
+        if (is_frozen) a.host.pause();
+        if (!has_attached) open_on(b, at_attempt(0, 0));
+        const sim::SimulatedDisk::Files backup = b.host.disk().files();
+        sender = &other.open_sender(b, at_attempt(1, 0));
+        deliver_more();
+        other.host.pause();
+        restart_after(mishap, b, backup);
+        open_on(b, at_attempt(1, 1));
+        bed.filter = nullptr;
+        a.host.resume();
+        predecessor.send({messages[2]});
+        bed.run_for(1s);
+        EXPECT_EQ(failure_of(predecessor), ErrorCode::fenced);
+        EXPECT_THAT(sink->messages, testing::IsEmpty());
+        other.host.resume();
+        deliver_more();
+      }
+    }
+  }
+}
+
+TEST_F(Succession, EarlierReceiverIsFencedWhateverTheSenderHasForgotten) {
+  for (const Mishap mishap : kMishaps) {
+    SCOPED_TRACE(static_cast<int>(mishap));
+    start_afresh(at_attempt(0, 0));
+    b.host.pause();
+    bed.run_for(300ms);  // Heartbeats wait in its socket.
+    const sim::SimulatedDisk::Files backup = a.host.disk().files();
+    replace_disk(other, b.host.disk().files());
+    other.open_sink(at_attempt(1, 0));
+    move_address(b, other);
+    deliver_more();
+    restart_after(mishap, a, backup);
+    bed.filter = nullptr;
+    open_on(a, at_attempt(1, 1));
+    b.host.resume();
+    bed.run_for(1s);
+    EXPECT_EQ(failure_of(*sink->stream), ErrorCode::fenced);
+    EXPECT_EQ(sender->state(), StreamState::opening);
+    move_address(b, other);
+    deliver_more();
+    EXPECT_EQ(sink->messages, messages);
+  }
+}
+
+TEST_F(Succession, SenderThatWakesIsFencedThoughItsSuccessorIsAwayAndNobodyCounts) {
+  for (const Mishap mishap : {Mishap::none, Mishap::reboot}) {
+    wipe_all();
+    const SendStream& sleeper = leave_a_sleeper(kDurable, kDurable);
+    other.host.pause();
+    restart_after(mishap, b);
+    open_on(b, kDurable);
+    a.host.resume();
+    bed.run_for(1s);
+    EXPECT_EQ(failure_of(sleeper), ErrorCode::fenced);
+    other.host.resume();
+    expect_that_the_successor_finishes();
+  }
+}
+
+TEST_F(Succession, SenderThatWakesDoesNotFailAnEphemeralStream) {
+  leave_a_sleeper({}, {});
+  a.host.resume();
+  expect_that_the_successor_finishes();
+}
+
+// The restored receiver issues the same epochs again, so the old sender's prove nothing.
+TEST_F(Succession, SenderFromBeforeARestoreDoesNotReplaceItsSuccessor) {
+  for (const int restarts : {1, 2, 3}) {
+    start_afresh(at_attempt(0, 0));
+    const std::array checkpoint{a.host.disk().files(), b.host.disk().files()};
+    for (int run = 0; run < restarts; ++run) a.restart(), open_on(a, at_attempt(0, 0)), bed.run_for(100ms);
+    const SendStream& sleeper = *sender;
+    a.host.pause();
+    replace_disk(other, checkpoint[0]);
+    replace_disk(b, checkpoint[1]);
+    open_on(b, at_attempt(0, 0));
+    sender = &other.open_sender(b, at_attempt(1, 0));
+    deliver_more();
+    other.host.pause();
+    b.restart();
+    open_on(b, at_attempt(0, 0));  // Only its state tells of the successor.
+    a.host.resume();
+    bed.run_for(1s);
+    EXPECT_EQ(failure_of(sleeper), ErrorCode::fenced);
+    other.host.resume();
+    deliver_more();
+  }
+}
+
+TEST_F(Succession, StandbyWithAHigherAttemptTakesOverThoughItWasOpenedFirst) {
+  const Sink& standby = other.open_sink(at_attempt(1, 0));
+  bed.run_for(1s);
+  deliver_all(at_attempt(0, 0));
+  b.host.kill();
+  move_address(b, other);
+  deliver_more();
+  EXPECT_EQ(standby.messages.size(), messages.size() + 1);
+}
+
+TEST_F(Succession, HigherAttemptIsNotFencedByAnEpochOfAnotherHistory) {
+  start_afresh(at_attempt(0, 0));
+  const sim::SimulatedDisk::Files early = b.host.disk().files();
+  for (int run = 0; run < 4; ++run) a.restart(), open_on(a, at_attempt(0, 0)), bed.run_for(100ms);
+  const sim::SimulatedDisk::Files late = b.host.disk().files();
+  a.host.kill();
+  replace_disk(b, early);
+  open_on(b, at_attempt(0, 0));
+  sender = &other.open_sender(b, at_attempt(1, 0));
+  deliver_more();
+  replace_disk(b, late);
+  open_on(b, at_attempt(0, 1));
+  deliver_more();
+}
+
+TEST_F(Succession, ReceiverUnderAnotherAddressNeedsNoStatement) {
+  other.open_sink(kDurable);
+  b.open_sink(kDurable);
+  a.open_sender(b, kDurable);
+  bed.run_for(100ms);
+  a.restart();
+  sender = &a.open_sender(other, kDurable);
+  bed.run_for(100ms);
+  EXPECT_EQ(sender->state(), StreamState::flowing);
+}
+
+TEST_F(Succession, StateFromAnotherHistoryFencesNobody) {
+  accept_new_peers();
+  for (Machine* restored : {&a, &b}) {
+    for (int run = 0; run < 4; ++run) {
+      for (Machine* machine : {&a, &b}) machine->restart(), open_on(*machine, kDurable);
+      bed.run_for(100ms);
+    }
+    const sim::SimulatedDisk::Files backup = restored->host.disk().files();
+    for (Machine* machine : {&a, &b}) wipe(*machine), open_on(*machine, kDurable);
+    bed.run_for(100ms);
+    replace_disk(*restored, backup);
+    open_on(*restored, kDurable);
+    bed.run_for(1s);
+    EXPECT_EQ(sender->state(), StreamState::flowing);
+    EXPECT_EQ(sink->stream->state(), StreamState::flowing);
+  }
+}
+
+// A finished receiver cannot fail, so it goes on answering.
+TEST_F(Succession, FinishedReceiverThatWasReplacedKeepsNoSenderWaitingForEver) {
+  deliver_and_finish(at_attempt(0, 0));
+  a.restart();
+  StreamOptions hasty = at_attempt(1, 1);
+  hasty.timeout = 3s;
+  open_on(a, hasty);
+  bed.run_for(4s);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::peer_silent);
+}
+
+/// No packet of the successors reaches either old end. Only the folder that they share tells of them.
+class ReplacedPair : public Replacement {
+ protected:
+  ReplacedPair() {
+    receiver_ = &b.open_receiver({options_});
+    predecessor_ = &a.open_sender(b, options_);
+    send_all(*predecessor_);
+    bed.run_for(100ms);
+  }
+  Duration start_successors() {
+    sink = &other.open_sink(options_);
+    sender = &bed.add_machine().open_sender(other, options_);
+    return deliver_more();
+  }
+
+  const StreamOptions options_{.durable = true, .seekable = true, .attempts_folder = "/shared"};
+  ReceiveStream* receiver_ = nullptr;
+  SendStream* predecessor_ = nullptr;
+};
+
+TEST_F(ReplacedPair, ThatRunsOnHasEndedBeforeItsSuccessorsDeliver) {
+  ASSERT_TRUE(receiver_->has_message());
+  start_successors();
+  EXPECT_EQ(failure_of(*receiver_), ErrorCode::fenced);
+  EXPECT_FALSE(receiver_->has_message());
+}
+
+TEST_F(ReplacedPair, ThatWakesHandsNothingOver) {
+  for (Machine* machine : {&a, &b}) machine->host.pause();
+  start_successors();
+  for (Machine* machine : {&a, &b}) machine->host.resume();
+  EXPECT_EQ(bed.run_until([&] { return receiver_->has_message(); }), kForever);
+  EXPECT_EQ(failure_of(*receiver_), ErrorCode::fenced);
+}
+
+TEST_F(ReplacedPair, WhosePauseIsHiddenAcknowledgesNothing) {
+  for (Machine* machine : {&a, &b}) machine->host.pause();
+  const Duration pause = start_successors();
+  for (Machine* machine : {&a, &b}) machine->host.disk().hide_time(pause), machine->host.resume_from_suspension(pause);
+  receiver_->commit(receiver_->receive().value().end);
+  bed.run_for(1s);
+  EXPECT_EQ(failure_of(*receiver_), ErrorCode::fenced);
+  EXPECT_EQ(receiver_->committed(), Cursor{});
+  EXPECT_EQ(predecessor_->acknowledged(), Cursor{});
+}
+
+TEST_F(ReplacedPair, IsNotEndedByAnOpeningThatIsRefusedOrIsForAnotherWorker) {
+  EXPECT_THROW(b.open_receiver({options_}), Error);
+  EXPECT_THROW(a.open_sender(b, options_), Error);
+  other.open_receiver({{.durable = true, .attempts_folder = "/shared", .receiver_name = "another"}});
+  bed.run_for(5s);
+  EXPECT_EQ(bed.run_until([&] { return !receiver_->has_message(); }, 20s), kForever);
+  receiver_->commit(receiver_->receive().value().end);
+  bed.run_for(100ms);
+  EXPECT_EQ(predecessor_->acknowledged().messages, 1);
 }
 
 }  // namespace

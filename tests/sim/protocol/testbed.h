@@ -58,18 +58,21 @@ class Machine {
   }
   SenderOptions with_version(const StreamOptions& common) const {
     SenderOptions options{common};
+    options.accepts_new_peer |= accepts_new_peer;
     options.source_version = source_version;
     options.checks_source = checks_source;
     return options;
   }
   ReceiveStream& open_receiver(ReceiverOptions options = {}, const std::string& name = "s") {
     options.at_least_once = true;
+    options.accepts_new_peer |= accepts_new_peer;
     return *holdings_->sinks.emplace_back(Sink{transport->open_receiver(name, options)}).stream;
   }
   Sink& open_sink(const StreamOptions& options = {}, const std::string& name = "s") {
     Sink& sink = holdings_->sinks.emplace_back();
     ReceiverOptions draining{options};
     draining.at_least_once = true;
+    draining.accepts_new_peer |= accepts_new_peer;
     draining.max_message = Bytes(64 << 20);
     draining.on_change = [&sink] {
       while (const std::optional<Message> message = sink.stream->receive()) {
@@ -84,6 +87,7 @@ class Machine {
 
   std::string source_version = "1";  ///< These two are of the senders that open_sender() opens.
   bool checks_source = false;
+  bool accepts_new_peer = false;      ///< This sets that option for each stream.
   Policy policy = Policy::taketurns;  ///< These are of the next process.
   Rate stated_rate = kRate;
   Bytes mtu{1500};
@@ -106,7 +110,9 @@ class Testbed {
 
   Machine& add_machine(Duration timer_lateness = {}, int lanes = 1) {
     routes_.push_back({add_port()});
-    return machines_.emplace_back(fabric_, *crypto_, timer_lateness, lanes);
+    Machine& machine = machines_.emplace_back(fabric_, *crypto_, timer_lateness, lanes);
+    machine.host.disk().share(attempts_);
+    return machine;
   }
 
   /// Gives the machine's next process this many NICs.
@@ -159,6 +165,7 @@ class Testbed {
   }
 
   std::unique_ptr<Crypto> crypto_;
+  std::shared_ptr<std::map<std::string, uint32_t>> attempts_ = std::make_shared<std::map<std::string, uint32_t>>();
   bool injecting_ = false;
   std::vector<std::vector<sim::PortId>> routes_;  // By destination.
   sim::EventQueue queue_{256us};

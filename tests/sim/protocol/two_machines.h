@@ -19,6 +19,8 @@ struct TwoMachines {
       return sender.state() == StreamState::finished && sink.stream->state() == StreamState::finished;
     }) != kForever;
   }
+  /// For a test that loses a state, and kills each process before it starts the next.
+  void accept_new_peers() { a.accepts_new_peer = b.accepts_new_peer = true; }
   void cut_both_ways() {
     bed.filter = [](const sim::Datagram&) { return false; };
   }

@@ -103,6 +103,7 @@ TEST_P(Upgrade, ResumesWithOnlyTheReceiversState) {
 }
 
 TEST_P(Upgrade, ResumesWithOnlyTheSendersState) {
+  accept_new_peers();
   restore(a, "sender");
   open(kDurable, {.durable = true, .resume_from = old_commit()});
   expect_the_rest();
@@ -110,6 +111,7 @@ TEST_P(Upgrade, ResumesWithOnlyTheSendersState) {
 
 TEST_P(Upgrade, ResumesWithOnlyTheApplicationsCursors) {
   a.checks_source = true;
+  accept_new_peers();
   open({.durable = true, .resume_from = old_cursor(1)}, {.durable = true, .resume_from = old_commit()});
   expect_a_refusal();
   reopen_sender({.durable = true, .resume_from = old_commit()});
@@ -118,6 +120,7 @@ TEST_P(Upgrade, ResumesWithOnlyTheApplicationsCursors) {
 
 TEST_P(Upgrade, KeepsTheDigestOfCursorsThatAreEqual) {
   a.checks_source = true;
+  accept_new_peers();
   open({.durable = true, .resume_from = old_commit()}, {.durable = true, .resume_from = old_commit()});
   expect_the_rest();
 }
@@ -151,6 +154,7 @@ TEST_P(Upgrade, NeverFinishesAlone) {
 }
 
 TEST_P(Upgrade, OldStateAtOneEndDoesNotSpoilTheOthersNewState) {
+  accept_new_peers();
   for (Machine* restored : {&a, &b}) {
     for (Machine* machine : {&a, &b}) machine->host.disk().replace({}), machine->restart();
     open(kDurable, kDurable);
@@ -168,6 +172,7 @@ TEST_P(Upgrade, OldStateAtOneEndDoesNotSpoilTheOthersNewState) {
 }
 
 TEST_P(Upgrade, RefusesARepairThatItCannotCheck) {
+  accept_new_peers();
   for (const std::optional<Cursor> start : {std::optional<Cursor>(), std::optional(Cursor{})}) {
     restore(a, "sender");
     for (int run = 0; run < 2; ++run) {  // The second reads what the first has migrated.
@@ -218,6 +223,19 @@ TEST_P(UpgradeWithFingerprint, Resumes) {
   restore_both();
   open(kDurable, kDurable);
   expect_whole(had_finished() ? 0 : 1, end_after({}));
+}
+
+TEST_P(UpgradeWithFingerprint, ResumesAfterARebootAndRefusesACopyFromThenOn) {
+  restore_both();
+  for (int run = 0; run < 2; ++run) {
+    for (Machine* machine : {&a, &b}) machine->host.lose_power(), machine->restart();
+    open(kDurable, kDurable);
+    ASSERT_TRUE(finishes(*sender, *sink));
+  }
+  a.host.disk().renew_folder();
+  reopen_sender(kDurable);
+  bed.run_for(100ms);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::fenced);
 }
 
 TEST_P(UpgradeWithFingerprint, AcknowledgesEachStepThatIsRepeated) {

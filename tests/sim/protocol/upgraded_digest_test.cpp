@@ -61,6 +61,7 @@ class UpgradedDigest : public DeliveredStream {
   }
   void upgrade_and_deliver(uint64_t count, StreamOptions options = kDurable) {
     options.resume_from = crc_at(kOld);
+    options.accepts_new_peer = true;  // The folders are empty.
     sink = &b.open_sink(options);
     reopen_checked_sender(options, crc_at(kOld));
     send_until(count);
@@ -121,6 +122,7 @@ TEST_F(UpgradedDigest, SenderThatRepeatsAChangedRecordDiverges) {
 }
 
 TEST_F(UpgradedDigest, ReceiverAloneKnowsOfAChangedRecord) {
+  accept_new_peers();
   upgrade_and_deliver(8);
   restart_receiver();
   wipe(a);
@@ -131,6 +133,7 @@ TEST_F(UpgradedDigest, ReceiverAloneKnowsOfAChangedRecord) {
 }
 
 TEST_F(UpgradedDigest, SenderOnAnEmptyDiskIsCheckedFromItsCheckpoint) {
+  accept_new_peers();
   upgrade_and_deliver(8);
   for (const bool is_changed : {false, true}) {
     wipe(a);
@@ -195,6 +198,7 @@ TEST_F(UpgradedDigest, SenderThatChangesItsKindOfDigestStillDetectsALoss) {
 }
 
 TEST_F(UpgradedDigest, SenderAloneKeepsAChangedRecordOutOfARepair) {
+  accept_new_peers();
   upgrade_and_deliver(8, kSeekable);
   wipe(b);
   sink = &b.open_sink({.durable = true, .resume_from = crc_at(kOld), .seekable = true});
@@ -211,6 +215,7 @@ TEST_F(UpgradedDigest, SenderAloneKeepsAChangedRecordOutOfARepair) {
 }
 
 TEST_F(UpgradedDigest, EmptyReceiverIsRepairedOnlyOnceTheSendersStateIsRemoved) {
+  accept_new_peers();
   upgrade_and_deliver(8, kAccepting);
   reopen_sender(b, kAccepting, std::nullopt);
   send_until(8);
@@ -229,6 +234,7 @@ TEST_F(UpgradedDigest, EmptyReceiverIsRepairedOnlyOnceTheSendersStateIsRemoved) 
 }
 
 TEST_F(UpgradedDigest, SameRecordsPassWhicheverStatesAreLost) {
+  accept_new_peers();
   uint64_t count = 4;
   upgrade_and_deliver(count);
   for (const int lost : {1, 2, 3, 0, 2, 1}) {
@@ -243,6 +249,7 @@ TEST_F(UpgradedDigest, SameRecordsPassWhicheverStatesAreLost) {
 }
 
 TEST_F(UpgradedDigest, ProgramFollowsEachCursor) {
+  accept_new_peers();
   constexpr uint64_t kCount = 20'000;
   ReceiveStream& receiver = b.open_receiver({{.durable = true, .resume_from = crc_at(kOld)}});
   reopen_checked_sender(kDurable, crc_at(kOld));
@@ -257,6 +264,7 @@ TEST_F(UpgradedDigest, ProgramFollowsEachCursor) {
 }
 
 TEST_F(UpgradedDigest, SenderThatChecksItsSourceServesAnOldAndANewReceiverInTurn) {
+  accept_new_peers();
   Machine& other = bed.add_machine();
   upgrade_and_deliver(4, kSeekable);
   wipe(a);
@@ -361,6 +369,7 @@ TEST_F(UpgradedDigest, ReceiverThatConvertsItsCursorKnowsOfAChangeInTheOldRecord
 }
 
 TEST_F(UpgradedDigest, ConvertedReceiverResumesOnAStateFromBeforeItsConversion) {
+  accept_new_peers();
   const Cursor converted = own_cursor(4);
   const Cursor later = own_cursor(6);
   const Cursor last = own_cursor(8);
@@ -404,6 +413,7 @@ TEST_F(UpgradedDigest, SmallCrcBeyondTheCommitResumesOnceTheSenderIsOpenedThere)
 }
 
 TEST_F(UpgradedDigest, SmallCrcResumesThoughBothStatesAreLost) {
+  accept_new_peers();
   const Cursor place = small_crc();
   restart_receiver({.durable = true, .resume_from = place});
   reopen_checked_sender(kDurable, place);
@@ -438,6 +448,7 @@ TEST_F(UpgradedDigest, FingerprintResumesOnOldStatesThatShowNoKind) {
 }
 
 TEST_F(UpgradedDigest, SendersFingerprintResumesOnAnOldStateThoughItsReceiverIsFurtherOn) {
+  accept_new_peers();
   for (int variant = 0; variant < 16; ++variant) {
     const Cursor old = crc_at(variant & 1 ? kOld : 0);
     const bool is_seekable = variant & 2;

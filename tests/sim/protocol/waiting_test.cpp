@@ -135,6 +135,7 @@ TEST_F(Waits, ForASlowReaderAreNamedButAreNoStall) {
 }
 
 TEST_F(Waits, OfASenderOnAnEmptyDiskThatFlushesEachStepEnd) {
+  accept_new_peers();
   deliver_steps();
   restart_on_empty_disk();
   for (const std::vector<std::byte>& message : messages) EXPECT_TRUE(flushes(message));
@@ -143,6 +144,7 @@ TEST_F(Waits, OfASenderOnAnEmptyDiskThatFlushesEachStepEnd) {
 }
 
 TEST_F(Waits, OfASenderThatRepeatsAStepWithOtherBytesEndAtOnce) {
+  accept_new_peers();
   deliver_steps();
   restart_on_empty_disk();
   EXPECT_FALSE(flushes({~messages[0][0]}));
@@ -150,6 +152,7 @@ TEST_F(Waits, OfASenderThatRepeatsAStepWithOtherBytesEndAtOnce) {
 }
 
 TEST_F(Waits, OfASenderThatFlushesEachStepEndAfterBothRestart) {
+  accept_new_peers();
   deliver_steps();
   b.host.lose_power();
   b.restart();
@@ -160,6 +163,7 @@ TEST_F(Waits, OfASenderThatFlushesEachStepEndAfterBothRestart) {
 }
 
 TEST_F(Waits, OfAReplayEndAtTheLastMessageThatItHasQueued) {
+  accept_new_peers();
   ReceiveStream& receiver = b.open_receiver({kQuick});
   sender = &a.open_sender(b, kQuick);
   for (int i = 0; i < 9; ++i) sender->send({messages[3]});
@@ -217,6 +221,7 @@ TEST_F(FlushBetweenCommits, IsAcknowledgedByTheSendersOwnHistory) {
 }
 
 TEST_F(FlushBetweenCommits, IsAcknowledgedIfTheSenderHasLostItsHistory) {
+  accept_new_peers();
   hand_over_a_batch();
   commit();
   restart_on_empty_disk();
@@ -281,6 +286,7 @@ TEST_F(FlushBetweenCommits, IsAcknowledgedIfASlowReceiversCommitPassesIt) {
 }
 
 TEST_F(FlushBetweenCommits, FailsAtTheTimeoutAndSaysWhyIfNoEndRemembersThePlace) {
+  accept_new_peers();
   hand_over_a_batch();
   commit();
   b.host.kill();
@@ -392,6 +398,7 @@ TEST_F(FlushBetweenCommits, IsNotAcknowledgedIfTheReceiverHasOtherBytesThanThatH
 }
 
 TEST_F(Waits, BehindAReceiverThatHasForgottenTheStepStallAndFailOnlyAFlush) {
+  accept_new_peers();
   deliver_steps();
   const Cursor place = sink->stream->committed();
   b.host.kill();
@@ -467,6 +474,7 @@ TEST_F(Waits, OfARestartedSenderForASlowReceiverFlowAndEndAtEachStep) {
 }
 
 TEST_F(Waits, ForAnOldCommitEndThoughManyMessagesWereFoundWaitingSince) {
+  accept_new_peers();
   ReceiveStream& receiver = b.open_receiver({kQuick});
   sender = &a.open_sender(b, kQuick);
   for (int i = 0; i < 10'000; ++i) sender->send({messages[0]});

@@ -299,4 +299,22 @@ TEST_F(CStreams, BadArgumentsAreNamedAndLoseNothing) {
   EXPECT_EQ(text_of(message_), "kept");
 }
 
+TEST_F(CStreams, TakeTheirAttemptsFromAFolderAndOnlyTheNamedReceiver) {
+  const std::string shared = folder_.path();
+  const taketurns_cursor start{};
+  taketurns_stream_options options{.durable = true, .resume_from = &start};
+  options.attempts_folder = shared.c_str();
+  options.receiver_name = "rank-1";
+  open(options);
+  deliver("first");
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(shared), {}), 4) << "each end has two folders";
+
+  sender_.reset();
+  options.receiver_name = "rank-2";
+  options.timeout = 2;
+  ASSERT_OK(taketurns_sender_open(here_, address_, "data", &options, &sender_));
+  ASSERT_OK(taketurns_sender_send(sender_, "first", 5, kPatient));
+  EXPECT_EQ(taketurns_sender_flush(sender_, kPatient), TAKETURNS_PEER_SILENT);
+}
+
 }  // namespace

@@ -56,6 +56,8 @@ StreamOptions = struct(
     source_version=c_char_p,
     checks_source=c_bool,
     at_least_once=c_bool,
+    attempts_folder=c_char_p,
+    receiver_name=c_char_p,
 )
 GroupOptions = struct(
     rank=c_int, size=c_int, members=POINTER(c_char_p), name=c_char_p, timeout=c_double, silence=c_double

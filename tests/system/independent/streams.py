@@ -12,8 +12,6 @@ from relay import Relay
 from rig import Child, Event, Rig, events, free_address, freeze, kill, replace_folder, thaw, wait_for, whole_lines
 
 ENDS = ("send", "recv")
-LONG_FREEZE = 0.7  # The limit is 0.8 s, and a process cannot tell a freeze from its own sleep just before.
-SLOWEST_START = 3
 
 
 @functools.cache
@@ -37,13 +35,9 @@ class Pair:
         self.plan |= {"kind": kind, "streams": streams, "largest": largest, "ledgers": str(self.folder / "ledgers")}
         self.only_for: dict[str, dict[str, object]] = {end: {} for end in ENDS}
         self.lost: list[list[Event]] = [[] for _ in range(streams)]
-        self.starts: list[tuple[str, float]] = []
-        self.state_losses = [0.0]
-        self.long_freezes: list[tuple[str, int, float]] = []
         self.ends = {end: self.start(end) for end in ENDS}
 
     def start(self, end: str) -> Child:
-        self.starts.append((end, time.monotonic()))
         peer = self.relay.targets[0] if self.direct else self.relay.address
         return self.rig.start_client(
             self.script,
@@ -74,28 +68,6 @@ class Pair:
 
     def settled(self, end: str) -> bool:
         return len(self.log(end, "finished", True) + self.log(end, "failed", True)) == self.streams
-
-    def had_attached(self, failure: Event) -> bool:
-        pid, stream = failure["pid"], failure["stream"]
-        acked = {e["acked"] for e in self.log("send", "queued") if (e["pid"], e["stream"]) == (pid, stream)}
-        return len(acked) > 1 or any(e["pid"] == pid for e in self.lost[stream] + events(self.ledger(stream), "got"))
-
-    def knew_locks(self, failure: Event) -> bool:
-        """The ends know each other's lock once a sender that started after the last loss of state has attached."""
-        lost = max(at for at in self.state_losses if at < failure["at"])
-        since = min((at for end, at in self.starts if end == "send" and at > lost), default=failure["at"])
-        queued = [e for e in self.log("send", "queued") if since < e["at"] < failure["at"]]
-        acked = {(e["pid"], e["acked"]) for e in queued if e["stream"] == failure["stream"]}
-        return len(acked) > len({pid for pid, _ in acked})
-
-    def may_be_fenced(self, failure: Event) -> bool:
-        """An unknown, unattached end cannot rule out a successor, if its peer opened after a long freeze began."""
-        if failure["error"] != "FencedError" or "was frozen" not in failure["text"] or self.had_attached(failure):
-            return False
-        return not self.knew_locks(failure) and any(
-            pid == failure["pid"] and other != end and began - SLOWEST_START < started < failure["at"]
-            for (end, pid, began), (other, started) in itertools.product(self.long_freezes, self.starts)
-        )
 
     def judge(self, complete: bool) -> None:
         for child in self.ends.values():
@@ -148,20 +120,16 @@ class Pair:
         self.relay.cut = draw.choice(["both", "out", "back"]) if how == "cut" else "none"
         self.relay.apply(new_ports=how == "nat")
         if how in ("freeze", "cut"):
-            began = time.monotonic()
             if how == "freeze":
                 freeze(self.ends[end])
             time.sleep(draw.uniform(0.02, 1.2))
             thaw(self.ends[end])
-            if how == "freeze" and time.monotonic() - began > LONG_FREEZE:
-                self.long_freezes.append((end, self.ends[end].pid, began))
         elif how != "nat":
             kill(self.ends[end])
             state, old = self.states[end], self.folder / f"old-{end}"
             if how == "kill":
                 replace_folder(old, state)
             elif how in forgetful:
-                self.state_losses.append(time.monotonic())
                 replace_folder(state, old if how == "rollback" else None)
                 if self.kind == "seekable" and end == "recv":
                     self.forget(draw.randrange(self.streams))
@@ -214,8 +182,7 @@ def storm(
                 pair.strike()
             pair.finish()
             for failure in pair.log("send", "failed") + pair.log("recv", "failed"):
-                rig.expect(pair.may_be_fenced(failure), f"{kind}: {failure}")
-                rig.counts["streams fenced after a freeze"] += 1
+                rig.expect(False, f"{kind}: {failure}")
             pair.judge(complete=True)
             rig.counts["streams"] += streams
             rig.counts.update(relay.seen)

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "disk/attempt_files.h"
 #include "durable/cursor_file.h"
 #include "engine/application_transport.h"
 #include "os/descriptor.h"
@@ -37,6 +38,32 @@ TEST(FolderDisk, LockKeepsItsNameOnlyInTheSameFolder) {
   EXPECT_EQ(again.lock(), first);
   std::filesystem::remove_all(folder / "state");
   EXPECT_NE(FolderDisk(folder / "state", wake_nobody).lock(), first);
+}
+
+TEST(FolderDisk, FolderKeepsItsNameWhenItIsMovedAndNotWhenItIsCopied) {
+  const TemporaryFolder folder;
+  const uint64_t first = FolderDisk(folder / "state", wake_nobody).folder();
+  std::filesystem::rename(folder / "state", folder / "moved");
+  std::filesystem::copy(folder / "moved", folder / "state");
+  EXPECT_EQ(FolderDisk(folder / "moved", wake_nobody).folder(), first);
+  EXPECT_NE(FolderDisk(folder / "state", wake_nobody).folder(), first);
+}
+
+TEST(AttemptFiles, GiveEachNumberOnceAndEndAllButTheLast) {
+  const TemporaryFolder folder;
+  std::array<std::atomic<int>, 100> takers{};
+  {
+    std::array<std::jthread, 4> threads;
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        for (int i = 0; i < 25; ++i) ++takers.at(take_attempt_in(folder / "own", folder / "peer").own);
+      });
+    }
+  }
+  for (const std::atomic<int>& count : takers) EXPECT_EQ(count, 1);
+  EXPECT_EQ(take_attempt_in(folder / "peer", folder / "own").peer, 99);
+  require_latest_attempt(folder / "own", 99);
+  EXPECT_THAT([&] { require_latest_attempt(folder / "own", 98); }, throws_error(ErrorCode::fenced, "later attempt"));
 }
 
 TEST(FolderDisk, ReadsSeeEarlierWritesInOrder) {

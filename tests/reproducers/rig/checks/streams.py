@@ -121,7 +121,7 @@ def check_durable(name, record):
 
 def check_succession(name, record):
     """Both senders have the same messages, so this looks for one that only the replaced process had sent."""
-    nodes, served, senders = spec_of(name)[1], {}, defaultdict(list)
+    served, senders = {}, defaultdict(list)
     for event in record:
         if event["e"] == "state" and (event["role"], event["state"]) == ("sender", "flowing"):
             served.setdefault(event["pid"], event["t"])
@@ -131,9 +131,7 @@ def check_succession(name, record):
             senders[event["n"]].append(replaced if is_stale(event) else None)
             totals["messages sent by replaced senders"] += is_stale(event)
         elif event["e"] == "recv" and not is_stale(event) and senders[event["n"]] and all(senders[event["n"]]):
-            is_known = not PLAN["attempts"] and harmed(nodes["receiver"], min(senders[event["n"]]) - 1, event["t"])
-            kind = "KNOWN: at a receiver that lost its state," if is_known else "WRONG:"
-            report(f"{kind} a replaced sender delivered after its successor was served (S15)", event)
+            report("WRONG: a replaced sender delivered after its successor was served (S15)", event)
 
 
 def check_ephemeral(name, record):
@@ -158,25 +156,6 @@ def check_ephemeral(name, record):
                 report("LOSS: acknowledged before it was committed (B1, S11)", event)
             totals["acknowledgements"] += 1
             totals["ephemeral streams finished"] += event.get("by") == "finish"
-
-
-def has_forgotten(node, record, time):
-    """Whether the node's disk was harmed, and the ends have not met since. A backlog shows no meeting."""
-    harm = max((each["t"] for each in disks[node] if record[0]["t"] <= each["t"] <= time), default=None)
-    return harm is not None and not any(
-        each["e"] == "recv"
-        and not is_stale(each)
-        and harm + LEASE + SLACK < each["called"]
-        and each["t"] < time - LEASE
-        for each in record
-    )
-
-
-def has_flowed(record, role, first, last):
-    return any(
-        each["e"] == "state" and (each["role"], each["state"]) == (role, "flowing") and first <= each["t"] <= last
-        for each in record
-    )
 
 
 def check_failures(name, record):
@@ -224,17 +203,6 @@ def check_failures(name, record):
             excused = overlaps(sick_disks(both), time - timeout - 1, time)
         elif code == "HistoryLostError":
             excused = harmed(nodes["receiver"], record[0]["t"], time, whole=spec["saves"]) and spec["kind"] == "durable"
-        elif "state does not name" in event["text"]:
-            excused = not spec["accepts"] and has_forgotten(nodes[other[role]], record, time)
-        elif code == "FencedError" and any(
-            end - begin > (LEASE - SLACK if has_flowed(record, role, opened, begin) else 0.8 - SLACK)
-            and begin < time
-            and end > opened - 0.1
-            and overlaps(down[nodes[other[role]]] + absent[other[role]], begin - 1, time)
-            for begin, end in paused[nodes[role]]
-        ):
-            excused = True
-            report("KNOWN: fenced with no successor, after a pause (S4)", event)
         elif "queued again enough" in event["text"] and all(harmed(node, record[0]["t"], time) for node in both):
             excused = True
             stuck.update([spec["name"]] * (time > END - timeout - 6))

@@ -99,7 +99,7 @@ plan = {
     "silence": args.silence,
     "group_timeout": args.group_timeout,
     "two_nics": two_nics,
-    "attempts": args.attempts,
+    "attempts": not {"disk", "failover"}.isdisjoint(args.faults.split()),  # Other restarts need no statement.
     "one_name": args.one_name,
     "quick_exit": args.quick_exit,
     "descriptors": args.descriptors,
@@ -149,7 +149,7 @@ class Node:
     def start(self):
         record("start", node=self.name, host=self.host)
         self.started = time.monotonic()
-        if args.attempts:
+        if plan["attempts"]:
             set_round(self.name, rounds[self.name] + bool(self.env.get("ATTEMPT")))
             self.env["ATTEMPT"] = str(rounds[self.name])
         with open(folder / "record" / f"{self.name}.stderr", "a") as errors:

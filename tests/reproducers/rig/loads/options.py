@@ -53,7 +53,6 @@ parser.add_argument("--subgroups", type=int, default=0, help="further groups on 
 parser.add_argument("--threads", type=int, default=0, help="PyTorch jobs with two threads in one group")
 parser.add_argument("--churn", type=int, default=0, help="a member aborts, leaves or is named within so many steps")
 parser.add_argument("--named", action="store_true", help="nodes have names that can move, and one NIC")
-parser.add_argument("--attempts", action="store_true", help="durable streams are told how often each end has started")
 parser.add_argument("--accepting", type=float, default=0, help="the share of durable streams with accepts_new_peer")
 parser.add_argument("--proxies", action="store_true", help="each host passes its TCP through a proxy")
 parser.add_argument("--long-path", action="store_true", help="every packet takes 1 ms longer")

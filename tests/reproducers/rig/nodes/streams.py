@@ -34,6 +34,7 @@ class End:
         if PLAN["attempts"] and self.options["durable"]:
             peer = spec["receiver" if role == "sender" else "sender"]
             self.options |= {"attempt": int(os.environ["ATTEMPT"]), "peer_attempt": round_of(f"streams-{peer}")}
+            self.options["receiver_name"] = f"streams-{spec['receiver']}"
         self.saved_path = Path("app") / f"{self.name}.{role}"
         self.stream = None
 

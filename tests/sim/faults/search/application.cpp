@@ -329,17 +329,19 @@ void Application::open() {
       .role = role_,
       .label = fmt::format("{}.{}{}", facts().name, role_ == kSender ? "sender" : "receiver", end.incarnations.size()),
       .opened = setup_.queue.now(),
-      .lock = setup_.disk.lock(),
-      .boot = setup_.disk.uptime().boot,
       .superseded = setup_.is_superseded});
   longest_think_ = std::array<Duration, 4>{0ms, 2ms, 30ms, 150ms}[setup_.random.below(4)];
   delays_left_ = 60;  // On a long stream, the application's own delays must not pass for a hang.
+  const bool counts = facts().statement == Statement::attempts;
   const Cursor start = open_stream({.durable = facts().durable,
                                     .timeout = end.timeout,
                                     .resume_from = end.saves_cursor ? std::optional(setup_.saved_cursor) : std::nullopt,
                                     .seekable = end.seekable,
                                     .on_change = [this] { step(); },
-                                    .accepts_new_peer = end.accepts_new_peer});
+                                    .accepts_new_peer = facts().statement == Statement::all_are_dead,
+                                    .attempt = counts ? setup_.attempt : 0,
+                                    .peer_attempt = counts ? setup_.peer_attempt : 0,
+                                    .receiver_name = counts ? "worker" : ""});
   setup_.findings.trace("{} opens at {}", incarnation_->label, describe(start));
   setup_.stream.delivery.on_opened(*incarnation_, start);
   if (role_ == kSender) incarnation_->acknowledged = open_end().acknowledged();
@@ -349,22 +351,6 @@ void Application::open() {
 
 void Application::close() {
   if (incarnation_ != nullptr && !incarnation_->is_closed()) incarnation_->closed_at = setup_.queue.now();
-}
-
-void Application::note_clock_jump(Duration step) {
-  if (incarnation_->first_flowed == kNever) incarnation_->clock_jumps += step;
-  std::vector<Freeze>& freezes = incarnation_->freezes;
-  const Time now = setup_.queue.now();
-  // The process may not have run since the last one.
-  if (freezes.empty() || freezes.back().ended < now - 200ms) freezes.push_back({now, now});
-  freezes.back().ended = std::max(freezes.back().ended, now);
-  for (Freeze& freeze : freezes) freeze.began -= step;
-}
-
-void Application::note_resumption() {
-  Incarnation& end = *incarnation_;
-  const Time now = end.freezes.back().ended = setup_.queue.now();
-  if (end.replaced_during) end.replaced_during->ended = std::min(end.replaced_during->ended, now);
 }
 
 void Application::abort() {
@@ -410,9 +396,6 @@ void Application::observe() {
   setup_.findings.trace("{} is {} {}", seen.label, to_string(status.state), status.error ? status.error->what() : "");
   setup_.findings.require(!seen.is_over(), seen.label, "finishing and failing are for good");
   seen.state = status.state;
-  const Time now = setup_.queue.now();
-  const Time flowed_from = std::exchange(seen.flowing_since, status.state == StreamState::flowing ? now : kNever);
-  std::erase_if(seen.freezes, [&](const Freeze& freeze) { return std::max(freeze.ended, flowed_from) < now - 2s; });
   setup_.on_milestone();
   if (status.state == StreamState::stalled) setup_.findings.reach("stalled");
   if (status.state == StreamState::flowing && seen.first_flowed == kNever) {
@@ -429,7 +412,7 @@ void Application::observe() {
   });
 }
 
-// Each of the two ends may have to prove once that it is later than the other's last peer.
+// An epoch from another history of its peer can fence it once.
 void Application::reopen_if_latest() {
   if (std::exchange(was_fenced_, true)) return;
   setup_.transport.call_at(setup_.transport.now(), [this, failed = incarnation_] {

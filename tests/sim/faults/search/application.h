@@ -20,12 +20,13 @@ struct CheckedStream {
 struct ApplicationSetup {
   Transport& transport;
   const sim::EventQueue& queue;
-  const Disk& disk;
   Findings& findings;
   CheckedStream& stream;
   Address peer;
   Address absent_peer;   ///< Nobody answers there.
   Cursor& saved_cursor;  ///< Part of the application's own durable state.
+  uint32_t attempt;
+  const uint32_t& peer_attempt;  ///< The latest.
   const bool& is_superseded;
   const bool& faults_are_on;           ///< While true, it may reopen a failed stream.
   std::function<void()> on_milestone;  ///< A good moment for a fault.
@@ -38,9 +39,9 @@ class Application {
 
   const Incarnation& incarnation() const { return *incarnation_; }
   CheckedStream& stream() { return setup_.stream; }
-  void note_clock_jump(Duration step);
-  void note_pause() { incarnation_->freezes.push_back({incarnation_->paused_at = setup_.queue.now()}); }
-  void note_resumption();
+  void note_clock_jump(Duration step) {
+    if (incarnation_->first_flowed == kNever) incarnation_->clock_jumps += step;
+  }
   void mark_superseded() { incarnation_->superseded = true; }
   /// Destroys the stream, if it is open, and opens it again.
   void open();

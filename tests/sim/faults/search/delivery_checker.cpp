@@ -57,31 +57,23 @@ void DeliveryChecker::on_seek_request(const Incarnation& sender, const Cursor& p
                        receiver.incarnations.back().handed_over.bytes < end.acknowledged.bytes;
 }
 
-// This holds whatever the peer has forgotten, if it can measure lengths of time. A peer that has itself been
-// replaced may go on with the sleeper.
-bool DeliveryChecker::must_stay_out(const Incarnation& end) const {
-  using namespace std::chrono_literals;
-  const EndCase& peer = stream_.ends[other(end.role)];
-  return end.replaced_during && !peer.had_two_at_once && !peer.clock_jumped &&
-         end.replaced_during->lasts(peer.states_lost > 1 ? 3s : 800ms);
+// Attempts hold whatever the peer has forgotten. A peer that has itself been replaced may go on with the elder.
+bool DeliveryChecker::keeps_order(Role role) const {
+  const EndCase& peer = stream_.ends[other(role)];
+  if (stream_.statement == Statement::attempts) return !peer.had_two_at_once;
+  return !peer.lost_state() && (stream_.statement == Statement::none || !stream_.ends[role].had_two_at_once);
 }
 
-void DeliveryChecker::replace_sleepers(const Incarnation& successor) {
+void DeliveryChecker::replace_elders(const Incarnation& successor) {
+  if (!stream_.durable || successor.superseded) return;
   for (Incarnation& end : stream_.ends[successor.role].incarnations) {
-    if (!stream_.durable || end.is_over() || end.replaced_during || end.freezes.empty()) continue;
-    // A jump of the clock moves a freeze back to before its true start.
-    const Freeze freeze{end.paused_at};
-    if (end.freezes.back().ended != kNever || freeze.began > successor.opened) continue;
-    end.replaced_during = freeze;
+    if (end.is_over() || end.replaced_at_byte || !end.superseded) continue;
     end.replaced_at_byte = furthest_byte_asked_;
-    findings_.reach("replaced while frozen");
+    findings_.reach("replaced while alive");
   }
 }
 
 void DeliveryChecker::on_first_flow(Incarnation& end) {
-  // One that ran before its freeze may find an Answer in its socket.
-  findings_.require(!must_stay_out(end) || end.replaced_during.value().began > end.opened, end.label,
-                    "a sleeper does not attach after its successor");
   end.first_flowed_at_byte = furthest_byte_asked_;
   for (Incarnation& earlier : stream_.ends[end.role].incarnations) {
     if (earlier.first_flowed < end.opened && !earlier.fenced_at_byte) earlier.fenced_at_byte = furthest_byte_asked_;
@@ -102,7 +94,9 @@ void DeliveryChecker::on_received(Incarnation& receiver, const Message& message)
           "an acknowledged message is not handed over again");
 
   const EndCase& sender = stream_.ends[kSender];
-  require(!stream_.durable || sender.lost_state() || !receiver.is_overtaken,
+  // An untrue statement can let in an elder that had never attached, but not one that had.
+  const bool is_ordered = keeps_order(kReceiver) || (!sender.lost_state() && receiver.fenced_at_byte);
+  require(!stream_.durable || !is_ordered || !receiver.is_overtaken,
           "a receiver hands nothing over after its successor has");
   for (Incarnation& earlier : stream_.ends[kReceiver].incarnations)
     earlier.is_overtaken |= earlier.opened < receiver.opened;
@@ -154,7 +148,8 @@ void DeliveryChecker::on_acknowledged(Incarnation& end, const Cursor& place) {
   if (stream_.durable && end.fenced_at_byte && !stream_.ends[other(end.role)].lost_state()) {
     require(place.bytes <= *end.fenced_at_byte, "an incarnation that was succeeded acknowledges nothing new");
   }
-  require(!must_stay_out(end) || place.bytes <= end.replaced_at_byte, "a sleeper that was replaced delivers nothing");
+  require(!keeps_order(end.role) || place.bytes <= end.replaced_at_byte.value_or(place.bytes),
+          "a process that was replaced delivers nothing");
   if (end.role == kSender) {
     require(is_own(end, place), "what is acknowledged to a sender is its own bytes");
   } else if (is_remembered()) {
@@ -163,10 +158,7 @@ void DeliveryChecker::on_acknowledged(Incarnation& end, const Cursor& place) {
     }
   }
   require(!end.seeks_absent_receiver, "only a stream's own receiver acknowledges");
-  if (end.first_flowed != kNever && place.bytes > end.first_flowed_at_byte) {
-    end.has_held_the_stream = true;
-    replace_sleepers(end);
-  }
+  if (end.first_flowed != kNever && place.bytes > end.first_flowed_at_byte) replace_elders(end);
   EndCase& own = stream_.ends[end.role];
   if (!reaches(place, own.acknowledged)) return;
   own.acknowledged = place;

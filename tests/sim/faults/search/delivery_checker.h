@@ -30,8 +30,8 @@ class DeliveryChecker {
   bool is_own(const Incarnation& sender, const Cursor& place) const;
   /// Whether one end is sure to remember what was delivered, so that none of it may be delivered again.
   bool is_remembered() const;
-  bool must_stay_out(const Incarnation& end) const;
-  void replace_sleepers(const Incarnation& successor);
+  bool keeps_order(Role role) const;
+  void replace_elders(const Incarnation& successor);
 
   StreamCase& stream_;
   Findings& findings_;

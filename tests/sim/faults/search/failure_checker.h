@@ -5,11 +5,6 @@
 
 namespace taketurns::faults {
 
-/// The situations in which an end fails although nothing has replaced it.
-inline constexpr const char* kFencedByAFreeze = "fenced by a freeze alone";
-inline constexpr const char* kFencedByAClockJump = "fenced by a jump of its clock";
-inline constexpr const char* kFencedWithoutProofOfAge = "fenced without proof of its age";
-
 /// The second promise: every failure is reported, none is invented, and no stream is silently cut short.
 class FailureChecker {
  public:
@@ -30,10 +25,6 @@ class FailureChecker {
 
  private:
   bool really_happened(const Incarnation& end, ErrorCode cause) const;
-  bool has_grounds_for_doubt(const Incarnation& end, const Error& error);
-  bool may_have_lapsed(const Incarnation& end) const;
-  bool may_be_forgotten(const Incarnation& end) const;
-  bool may_lack_proof_of_its_age(const Incarnation& end, Duration seems_older_by) const;
   bool is_clear_successor(const Incarnation& end) const;
   bool may_hear_nothing(const Incarnation& end) const;
 

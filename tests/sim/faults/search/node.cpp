@@ -48,6 +48,7 @@ void Node::start() {
   Machine& machine = present();
   if (machine.host.is_alive()) return;
   if (random_.chance(0.5)) ++machine.port;
+  if (random_.chance(0.5)) ++world_.attempts[index_];  // A launcher need not count a plain restart.
   machine.masquerades = random_.chance(0.3);
   world_.findings.trace("node {} starts on machine {}", index_, machine.host.id());
   lead_to(machine);
@@ -64,12 +65,13 @@ std::shared_ptr<Node::Applications> Node::start_applications(Machine& machine, T
   for_each_end([&](CheckedStream& stream, Role role, const EndCase&) {
     applications->push_back(start_application({.transport = transport,
                                                .queue = world_.queue,
-                                               .disk = machine.host.disk(),
                                                .findings = world_.findings,
                                                .stream = stream,
                                                .peer = world_.addresses[stream.facts.ends[kReceiver].node],
                                                .absent_peer = world_.unused_address,
                                                .saved_cursor = machine.cursors[stream.facts.name],
+                                               .attempt = world_.attempts[index_],
+                                               .peer_attempt = world_.attempts[stream.facts.ends[other(role)].node],
                                                .is_superseded = machine.is_superseded,
                                                .faults_are_on = world_.faults_are_on,
                                                .on_milestone = [this] { world_.on_milestone(index_); },
@@ -85,25 +87,10 @@ void Node::lead_to(Machine& machine) {
   world_.wire.route_address(index_, machine.host.id(), machine.port, machine.masquerades, settings_.paths > 1);
 }
 
-void Node::tell_applications(const sim::Host& host, void (Application::*note)()) {
-  const auto applications = machines_[&host == &machines_[0].host ? 0 : 1].applications.lock();
-  for (const auto& application : *applications) std::invoke(note, application);
-}
-
-void Node::pause(sim::Host& host) {
-  if (host.is_alive() && !host.is_paused()) tell_applications(host, &Application::note_pause);
-  host.pause();
-}
-
-void Node::resume(sim::Host& host) {
-  if (host.is_paused()) tell_applications(host, &Application::note_resumption);
-  host.resume();
-}
-
 void Node::heal() {
   for (Machine& machine : machines_) {
     machine.host.disk().set_full(false);
-    resume(machine.host);
+    machine.host.resume();
   }
   route_address_back();
   start();
@@ -115,12 +102,12 @@ void Node::kill_both() {
 
 void Node::restore(const Image& image, bool with_application_state) {
   kill();
+  ++world_.attempts[index_];
   host().disk().replace(image.files);
   if (random_.branch("folder").chance(0.5)) host().disk().renew_folder();
   if (with_application_state) present().cursors = image.cursors;
   for_each_end([&](CheckedStream&, Role, EndCase& end) {
     ++end.states_lost;
-    end.state_lost_at = world_.queue.now();
     end.knows_of_loss = false;
     end.lost_position |= with_application_state || !end.saves_cursor;
   });
@@ -167,6 +154,7 @@ sim::Host& Node::move_to_other_machine() {
   }
   present_ = 1 - present_;
   restore(image, true);
+  if (!image.files.empty() && random_.chance(0.5)) host().disk().clone(predecessor.host.disk());
   present().is_superseded = false;
   start();
   return predecessor.host;
@@ -199,7 +187,6 @@ void Node::jump_clock() {
   const Duration step = random_.up_to(random_.chance(0.5) ? Duration(500ms) : 1h);
   host().jump_clock(host().is_alive() || random_.chance(0.5) ? step : -step);
   present().last_seen_paused = std::max(present().last_seen_paused, world_.queue.now());
-  for_each_end([](CheckedStream&, Role, EndCase& end) { end.clock_jumped = true; });
   if (const auto applications = present().applications.lock()) {
     for (const auto& application : *applications) application->note_clock_jump(step);
   }

@@ -19,6 +19,7 @@ struct World {
   std::vector<Address> addresses;
   Address unused_address;  ///< That of a node that never starts.
   std::deque<CheckedStream> streams;
+  std::array<uint32_t, 3> attempts{};  ///< The latest of each node.
   bool has_rails = false;
   bool faults_are_on = true;
   std::function<void(size_t node)> on_milestone;
@@ -32,9 +33,6 @@ class Node {
   /// Does nothing if its process is alive.
   void start();
   void kill() { present().host.kill(); }
-  /// These two take either of its machines.
-  void pause(sim::Host& host);
-  void resume(sim::Host& host);
   size_t index() const { return index_; }
   sim::Host& host() { return present().host; }
   /// Resumes both machines, frees their disks, routes the node's address to the present one, and starts it.
@@ -50,7 +48,7 @@ class Node {
   void take_backup() { backup_ = image_of(present()); }
   void fill_disk();
   void hang_disk_until(Time time);
-  /// Starts a successor on the other machine, from a copy of the disk or an empty one, and returns the predecessor.
+  /// Starts a successor on the other machine, from a copy, a clone or an empty disk, and returns the predecessor.
   sim::Host& move_to_other_machine();
   void route_address_to_predecessor() { lead_to(machines_[1 - present_]); }
   void route_address_back() { lead_to(present()); }
@@ -87,7 +85,6 @@ class Node {
   static Image image_of(Machine& machine) { return {machine.host.disk().files(), machine.cursors}; }
   std::shared_ptr<Applications> start_applications(Machine& machine, Transport& transport);
   void restore(const Image& image, bool with_application_state);
-  void tell_applications(const sim::Host& host, void (Application::*note)());
   void lead_to(Machine& machine);
   void with_an_application(const std::function<void(Application&)>& action);
   template <typename Action>

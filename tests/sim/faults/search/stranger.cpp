@@ -14,6 +14,7 @@ sim::SimulatedDisk::Files state_of_attached_receivers(const World& world, Random
   for (size_t i = 0; i <= world.addresses.size(); ++i) bed.add_machine();
   Machine& receiver = bed.add_machine();
   for (const CheckedStream& stream : world.streams) {
+    if (stream.facts.statement == Statement::attempts) continue;  // A name must do, even on an empty disk.
     receiver.open_sink({.durable = true}, stream.facts.name);
     sender.open_sender(receiver, {.durable = true}, stream.facts.name);
   }
@@ -30,10 +31,6 @@ Stranger::Stranger(World& world, Random random)
   host_.disk().replace(state_of_attached_receivers(world, random.branch("state")));
 }
 
-bool Stranger::can_be_told_apart(const CheckedStream& stream) {
-  return stream.facts.durable && stream.facts.ends[kSender].acknowledged != Cursor{};
-}
-
 void Stranger::take_address_of(size_t node) {
   world_.findings.reach("stranger took an address");
   world_.wire.route_address(node, host_.id(), kPort, false, false);
@@ -45,8 +42,12 @@ void Stranger::take_address_of(size_t node) {
         world_.findings.require(!receiver->status().peer, "the stranger", "a sender attaches only to its own receiver");
       };
       receiver = transport.open_receiver(
-          stream.facts.name,
-          {{.durable = true, .timeout = kForever, .seekable = true, .on_change = require_no_sender}});
+          stream.facts.name, {{.durable = true,
+                               .timeout = kForever,
+                               .seekable = true,
+                               .on_change = require_no_sender,
+                               .attempt = 1000,
+                               .receiver_name = stream.facts.statement == Statement::attempts ? "stranger" : ""}});
     }
     return receivers;
   };

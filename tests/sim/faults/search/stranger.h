@@ -12,7 +12,6 @@ class Stranger {
   ~Stranger() { host_.kill(); }
 
   /// Whether the stream's sender has saved its receiver's identity. One that has not can only go by the address.
-  static bool can_be_told_apart(const CheckedStream& stream);
   void take_address_of(size_t node);
 
  private:

@@ -12,12 +12,11 @@ namespace taketurns::faults {
 enum Role : uint8_t { kSender, kReceiver };
 constexpr Role other(Role role) { return role == kSender ? kReceiver : kSender; }
 
-/// A pause of a process, or a jump of its clock, which no host can tell from a pause that has just ended.
-struct Freeze {
-  Time began;
-  Time ended = kNever;
-
-  bool lasts(Duration time) const { return ended >= began + time; }
+/// What the applications say about their predecessors.
+enum class Statement : uint8_t {
+  none,
+  all_are_dead,  ///< That is `accepts_new_peer`, and need not be true.
+  attempts,      ///< With the receiver's name.
 };
 
 /// One opening of one end.
@@ -27,17 +26,10 @@ struct Incarnation {
   Time opened;
   /// Before it first flowed, its clock jumped by this much. To every host that is the same as a freeze of an older one.
   Duration clock_jumps{};
-  uint64_t lock = 0;
-  uint64_t boot = 0;
-  /// Those after which it has flowed for a while are left out, since its peer has vouched for them.
-  std::vector<Freeze> freezes;
-  Time paused_at = kNever;
-  Time flowing_since = kNever;
   const Source* source = nullptr;  ///< A sender's.
   StreamState state = StreamState::opening;
   Time first_flowed = kNever;
   uint64_t first_flowed_at_byte = 0;  ///< The furthest commit that had been asked for by then.
-  bool has_held_the_stream = false;   ///< A later commit was acknowledged to it.
   Time closed_at = kNever;
   bool seeks_absent_receiver = false;  ///< A sender that was opened toward a second receiver, which is not up.
   bool superseded = false;             ///< Another machine has taken this one's place.
@@ -47,9 +39,8 @@ struct Incarnation {
   Cursor acknowledged;
   /// Once a successor has flowed: the furthest commit that had been asked for by then.
   std::optional<uint64_t> fenced_at_byte;
-  /// A successor was opened and delivered something during this freeze, up to that byte.
-  std::optional<Freeze> replaced_during;
-  uint64_t replaced_at_byte = 0;
+  /// Once a successor on another machine has delivered something: the furthest commit that had been asked for by then.
+  std::optional<uint64_t> replaced_at_byte;
 
   bool is_closed() const { return closed_at != kNever; }
   bool is_over() const { return is_closed() || state == StreamState::finished || state == StreamState::failed; }
@@ -58,16 +49,13 @@ struct Incarnation {
 struct EndCase {
   size_t node = 0;
   bool seekable = false;
-  bool accepts_new_peer = false;
   bool saves_cursor = false;  ///< The application gives `resume_from`.
   Duration timeout{};
   bool outlasts_faults = false;  ///< Its timeout is longer than the fault phase.
 
-  int states_lost = 0;  ///< How often its state folder was wiped, damaged, or replaced by a copy.
-  Time state_lost_at = Time::min();
+  int states_lost = 0;           ///< How often its state folder was wiped, damaged, or replaced by a copy.
   bool lost_position = false;    ///< Whatever holds its cursor was lost too.
   bool had_two_at_once = false;  ///< Two incarnations were alive at once.
-  bool clock_jumped = false;
   bool disk_was_full = false;
   bool disk_hung = false;
   bool aborted = false;
@@ -86,15 +74,19 @@ struct EndCase {
 struct StreamCase {
   std::string name;
   bool durable = false;
+  Statement statement = Statement::none;
   bool varies_boundaries = false;  ///< Each sender chooses its own message boundaries.
   bool states_source_version = false;
   std::array<EndCase, 2> ends;
   /// The last is the present one. Each sender of an ephemeral stream has its own.
   std::deque<Source> sources;
-  bool disturbed = false;         ///< Any fault at all has struck.
-  bool ages_are_blurred = false;  ///< Packets have been delayed, or a clock has jumped.
+  bool disturbed = false;  ///< Any fault at all has struck.
 
   bool repairable() const { return ends[kSender].seekable && ends[kReceiver].seekable; }
+  /// A process that restarts on its own folder needs none, whatever else happens.
+  bool lacks_a_statement() const {
+    return durable && statement == Statement::none && (ends[kSender].lost_state() || ends[kReceiver].lost_state());
+  }
   bool may_have_lost_history() const { return durable && ends[kReceiver].lost_position && !repairable(); }
   bool may_have_diverged() const { return durable && sources.size() > 1; }
 };

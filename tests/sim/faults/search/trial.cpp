@@ -53,6 +53,8 @@ class Trial {
     for (Node& node : nodes_) node.kill_both();
     for (CheckedStream& stream : world_.streams) {
       for (EndCase& end : stream.facts.ends) set_timeout(end, true);
+      // This is what the errors ask for, and it is true now.
+      if (stream.facts.lacks_a_statement()) stream.facts.statement = Statement::all_are_dead;
     }
     for (Node& node : nodes_) node.start();
     run_for(recovery);
@@ -109,6 +111,7 @@ class Trial {
 
   void add_stream(std::string name, size_t node_count) {
     StreamCase plan{.name = std::move(name), .durable = random_.chance(0.8)};
+    if (plan.durable) plan.statement = static_cast<Statement>(random_.below(3));
     auto& [sender, receiver] = plan.ends;
     sender.node = random_.below(node_count);
     receiver.node = (sender.node + 1 + random_.below(node_count - 1)) % node_count;
@@ -116,15 +119,15 @@ class Trial {
     for (EndCase& end : plan.ends) {
       end.seekable = plan.durable && random_.chance(seekable);
       end.saves_cursor = plan.durable && random_.chance(0.35);
-      end.accepts_new_peer = random_.branch(plan.name, end.node).chance(0.4);
       set_timeout(end, random_.chance(0.8));
     }
     plan.varies_boundaries = plan.repairable() && random_.chance(0.5);
     plan.states_source_version = plan.durable && random_.branch("version", world_.streams.size()).chance(0.4);
     if (plan.durable) plan.sources.emplace_back(random_);
-    world_.findings.trace("{}: node {} to {}, durable {}, seekable {} {}, saves cursor {} {}, varies boundaries {}",
-                          plan.name, sender.node, receiver.node, plan.durable, sender.seekable, receiver.seekable,
-                          sender.saves_cursor, receiver.saves_cursor, plan.varies_boundaries);
+    world_.findings.trace(
+        "{}: node {} to {}, durable {}, statement {}, seekable {} {}, saves cursor {} {}, varies boundaries {}",
+        plan.name, sender.node, receiver.node, plan.durable, fmt::underlying(plan.statement), sender.seekable,
+        receiver.seekable, sender.saves_cursor, receiver.saves_cursor, plan.varies_boundaries);
     world_.streams.emplace_back(std::move(plan), world_.findings);
   }
 
@@ -163,9 +166,9 @@ class Trial {
   /// Returns what resumes it.
   std::function<void()> freeze(Node& node) {
     sim::Host& host = node.host();
-    node.pause(host);
+    host.pause();
     for (Node& each : nodes_) each.report_silences();
-    return [&node, &host] { node.resume(host); };
+    return [&host] { host.resume(); };
   }
 
   void pause(Node& node) { during_faults(random_delay(), freeze(node)); }
@@ -188,12 +191,7 @@ class Trial {
     if (times > 0) during_faults(interval, [this, &path, interval, times] { flap(path, interval, times - 1); });
   }
 
-  void blur_ages() {
-    for (CheckedStream& stream : world_.streams) stream.facts.ages_are_blurred = true;
-  }
-
   void change_packet_faults() {
-    blur_ages();
     const auto some = [&] { return random_.chance(0.5) ? 0 : 0.4 * random_.uniform(); };
     world_.wire.set_packet_faults({some(), some(), some(), some(), some() / 2, some(), random_delay()});
   }
@@ -251,9 +249,12 @@ class Trial {
 
   /// For a while, the node's address leads to another worker, whose streams have the same names.
   void lend_address(Node& node) {
-    if (!std::ranges::all_of(world_.streams, Stranger::can_be_told_apart) || restores_job_ ||
-        std::ranges::any_of(faults_, &Fault::loses_state))
-      return;
+    const bool states_are_kept = !restores_job_ && std::ranges::none_of(faults_, &Fault::loses_state);
+    const auto can_be_told_apart = [&](const CheckedStream& stream) {
+      return stream.facts.statement == Statement::attempts ||
+             (states_are_kept && stream.facts.durable && stream.facts.ends[kSender].acknowledged != Cursor{});
+    };
+    if (!std::ranges::all_of(world_.streams, can_be_told_apart)) return;
     if (!stranger_) stranger_.emplace(world_, random_.branch("stranger"));
     stranger_->take_address_of(node.index());
     during_faults(random_delay(), [&node] { node.route_address_back(); });
@@ -318,12 +319,11 @@ const std::array<Trial::Fault, 23> Trial::kFaults = {{
     {"reused address", 0.3, [](Trial& trial, Node& node) { trial.lend_address(node); }},
     {"stream reopened", 0.3, [](Trial&, Node& node) { node.reopen_a_stream(); }},
     {"stream aborted", 0.1, [](Trial&, Node& node) { node.abort_a_stream(); }},
-    {"clock jump", 0.25, [](Trial& trial, Node& node) { trial.blur_ages(), node.jump_clock(); }},
+    {"clock jump", 0.25, [](Trial&, Node& node) { node.jump_clock(); }},
     {"cut", 0.5, [](Trial& trial, Node&) { trial.cut_link(); }},
     {"path dies", 0.3, [](Trial& trial, Node&) { trial.any_path().is_dead = true; }},
     {"path flaps", 0.3, [](Trial& trial, Node&) { trial.flap(trial.any_path(), trial.random_delay() / 4, 21); }},
-    {"path lengthens", 0.3,
-     [](Trial& trial, Node&) { trial.blur_ages(), trial.any_path().detour = trial.random_.up_to(30ms); }},
+    {"path lengthens", 0.3, [](Trial& trial, Node&) { trial.any_path().detour = trial.random_.up_to(30ms); }},
     {"path narrows", 0.3, [](Trial& trial, Node&) { trial.any_path().mtu = 576 + trial.random_.below(1500); }},
     {"packet faults begin", 0.6, [](Trial& trial, Node&) { trial.change_packet_faults(); }},
     {"packet faults end", 0.2, [](Trial& trial, Node&) { trial.world_.wire.set_packet_faults({}); }},
