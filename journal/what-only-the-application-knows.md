@@ -28,6 +28,8 @@ What was tried for the version:
 - **Believed when neither end has a record.** A changed source would then pass under its own honest version. It is refused, and the bytes must be shown. A digest that continues a CRC of
   release 0.2 cannot be shown, so `checks_source` is now in C and Python too.
 
+The fault search now leaves changed sources to the transport. With the check of digests taken out, 7 of its first 1,000 seeds break a promise, and 4 without the comparison of versions.
+
 ## History that both ends have lost
 
 A receiver that took its position from its state folder got acknowledged messages again once both folders were restored (`durable/job-restored-as-a-whole-delivers-again`).

@@ -90,8 +90,9 @@ class SendingApplication final : public Application {
   /// The checkers object if any receiver gets these bytes.
   void go_on_from_other_bytes() {
     const Cursor place = stream_->queued();
-    if (goes_on_from(place,
-                     [&] { place.ended ? calls_->finish() : calls_->send(Payload::copy_of(source_->bytes())); })) {
+    if (goes_on_from(place, [&] {
+          place.ended ? calls_->finish() : calls_->send(Payload::copy_of(std::as_bytes(std::span("other"))));
+        })) {
       setup_.findings.require(facts().states_source_version, incarnation_->label,
                               "a changed source is refused at once");
       setup_.findings.reach("version left to the receiver");
