@@ -17,7 +17,7 @@ def run(program, folder, total, sender_from=START, receiver_from=None):
     os.makedirs(folder, exist_ok=True)
     a, b = Worker(A, f"{folder}/a"), Worker(B, f"{folder}/b")
     try:
-        sender = a.sender(B, resume_from=sender_from, **DURABLE)
+        sender = a.sender(B, resume_from=sender_from, checks_source=1, **DURABLE)
         receiver = b.receiver(resume_from=receiver_from, **DURABLE)
         if total == 0:
             return sleep(0.5)

@@ -6,10 +6,11 @@
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import os, sys, taketurns as tt
+from stated import SOURCE_VERSION
 from check import *
 records = [b"%03d" % number * 100 for number in range(40)]
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=10)
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=10, **SOURCE_VERSION)
 if sys.argv[1] == "crash":
     for record in records[:10]: sender.send(record)
     sender.flush()
