@@ -138,7 +138,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [sources-in-memory](sources-in-memory.md) | Hold a read lease on a source in memory, or refuse it. | Stands |
 | [holding-handlers](holding-handlers.md) | Hold signal handlers while a collective is unfinished, up to a limit. | Replaced by detours-for-collectives |
 | [detours-for-collectives](detours-for-collectives.md) | Move a stalled collective to other memory when a signal handler is due. | Stands |
-| [callbacks-of-hooks](callbacks-of-hooks.md) | Stop a DDP hook's callbacks at their first collective, so that `backward()` never waits. | Stands |
+| [callbacks-of-hooks](callbacks-of-hooks.md) | Stop a DDP hook's callbacks at their first collective, with no clock, and refuse races that have no labels. | Stands |
 
 ## The lab
 

@@ -1,5 +1,7 @@
 # A hook's callback that waited for a later bucket's hung `backward()`
 
+This page describes release 0.5. [Other rules have replaced its fix](../callbacks-of-hooks.md#without-clocks).
+
 ## Found by
 
 The tester of the clients. Release 0.4 did not have it.

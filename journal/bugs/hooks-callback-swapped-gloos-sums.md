@@ -1,5 +1,7 @@
 # A hook's callback swapped its sum in a Gloo group with the hook's
 
+This page describes release 0.5. [Other rules have replaced its fix](../callbacks-of-hooks.md#without-clocks).
+
 ## Found by
 
 The tester of the clients.

@@ -1,5 +1,7 @@
 # A tensor's hook that waited for a callback by an event hung `backward()`
 
+This page describes release 0.5. [Other rules have replaced its fix](../callbacks-of-hooks.md#without-clocks).
+
 ## Found by
 
 The tester of the clients.

@@ -1,5 +1,7 @@
 # The hooks of two models deadlocked if the ranks ran them in different orders
 
+This page describes release 0.5. [Other rules have replaced its fix](../callbacks-of-hooks.md#without-clocks).
+
 ## Found by
 
 The tester of the clients.

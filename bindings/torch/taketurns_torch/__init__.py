@@ -44,11 +44,13 @@ def events(group: Any = None, after: int = 0) -> list[dict[str, Any]]:
 
 
 def _create(request: Any, options: object) -> Any:
+    from .elastic import serve_shrink_group
     from .join import join
 
     # PyTorch gives a group's one pg_options to all its backends, so an object of another class is another backend's.
     if options is not None and type(options).__module__ == "builtins":
         raise TypeError(f"taketurns: pg_options must be a taketurns_torch.Options, not {type(options).__name__}")
+    serve_shrink_group()
     return join(request, options if isinstance(options, Options) else Options())
 
 

@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 import functools
-import gc
 import importlib
 import sys
 from typing import Any
 
 import torch
+
+from . import wrappers
 
 _DTENSOR = "torch.distributed.tensor"
 _TAG = "cache_key_tag"
@@ -27,42 +28,7 @@ def forget_groups(successor: str) -> None:
     if _DTENSOR in sys.modules:
         _forget_meshes()
         _tell_generations_apart().append(successor)
-    _detach_replaced_wrappers()
-
-
-def _instances_of(kind: type) -> list[Any]:
-    """gc.get_objects() would also hold the tuples that other threads are building, and those would then fail."""
-    kinds = [kind]
-    for each in kinds:
-        kinds += type.__subclasses__(each)
-    return [each for each in gc.get_referrers(*kinds) if issubclass(type(each), kind)]
-
-
-def _remove_hooks(wrapper: Any) -> None:
-    wrapper._remove_autograd_hooks()
-    for handle in getattr(wrapper, "_accum_grad_hooks", ()):  # Those of the compiler's "python_reducer".
-        handle.remove()
-    for parameter in wrapper.module.parameters():  # One has the hook for `delay_all_reduce_named_params`.
-        for key, hook in list((parameter._backward_hooks or {}).items()):
-            if getattr(hook, "__self__", None) is wrapper:
-                del parameter._backward_hooks[key]
-
-
-@functools.cache
-def _detach_replaced_wrappers() -> None:
-    """A DistributedDataParallel that the program has dropped may live on in a cycle, and use its old group."""
-    kind: Any = torch.nn.parallel.DistributedDataParallel
-    original = kind.__init__
-
-    @functools.wraps(original)
-    def initialize(self: Any, module: Any, *arguments: Any, **options: Any) -> None:
-        groups = torch.distributed.distributed_c10d._world.pg_map
-        for old in _instances_of(kind):
-            if hasattr(old, "reducer") and old.module is module and old.process_group not in groups:
-                _remove_hooks(old)
-        original(self, module, *arguments, **options)
-
-    kind.__init__ = initialize
+    wrappers.note_change(successor)
 
 
 @functools.cache
@@ -96,9 +62,13 @@ def _tell_generations_apart() -> list[str]:
 
 
 def _forget_meshes() -> None:
-    """A new mesh equals an old one of the same shape, so a cache would hand out the old one's groups."""
-    for cache in _instances_of(type(functools.cache(print))):  # Some belong to closures or to other threads.
-        if str(cache.__module__).startswith(_DTENSOR):
+    """A new mesh equals an old one of the same shape. Other threads' caches only keep the old ones alive."""
+    modules = [module for name, module in list(sys.modules.items()) if name.startswith(_DTENSOR)]
+    items = [item for module in modules for item in list(vars(module).values())]
+    items += [getattr(each, "__func__", each) for kind in items if type(kind) is type for each in vars(kind).values()]
+    propagator = sys.modules[_DTENSOR].DTensor._op_dispatcher.sharding_propagator
+    for cache in [*items, propagator.propagate_op_sharding.cache]:
+        if type(cache) is type(_tell_generations_apart) and str(cache.__module__).startswith(_DTENSOR):
             cache.cache_clear()
     for owner, name in [
         (torch._C, "_clear_DTensor_sharding_propagator_cache"),

@@ -17,9 +17,9 @@ from typing import Any
 import torch
 from torch._C._distributed_c10d import Work
 
-from . import ddp_hooks, extension, runner
-from .runner import is_in_an_action
-from .turns import Sequence, Turn, finish
+from . import ddp_hooks, extension, races
+from .races import current_sequence
+from .turns import Sequence, Turn, finish, is_in_a_turn, waiting_for_the_group
 
 _MAX_NAME = 20  # So that a collective's label has room for the rest.
 _add_done_callback = torch._C.Future.add_done_callback
@@ -80,9 +80,7 @@ def _note_demand(origin: _Origin | None) -> None:
 def _noting_completion(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def set_result(self: Any, result: Any) -> None:
-        if is_in_an_action():
-            runner.note_completion(self)
-        else:
+        if not is_in_a_turn():
             _set_origin(self, _seen_done(_Origin()))
         original(self, result)
 
@@ -126,7 +124,7 @@ def _passing_sources_on(original: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _await_end(future: Any) -> None:
-    with contextlib.suppress(Exception):  # The callback gets the future's error.
+    with contextlib.suppress(Exception):  # Whoever asks next gets the future's error.
         future.wait()
 
 
@@ -138,14 +136,14 @@ def _relay_in_turn(sequence: Sequence, future: Any, origin: _Origin, relay: Any)
         relay.set_result(None)
 
     if origin.needs_only_collectives:
-        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works, future),))
+        return dataclasses.replace(origin, turns=(sequence.add(pass_on, origin.works),))
 
     @extension.for_pytorch
     def pass_on_from_its_completer(_: Any) -> None:
         """If a turn may have completed it before the attachment, the callback must follow that turn on every rank."""
         is_outside_turns = origin.sources or (_origin_of(future) or origin).seen_done_by or not sequence.turns
-        if ddp_hooks.current_sequence() and (origin.turns or not is_outside_turns):
-            sequence.add(pass_on, future=future)
+        if current_sequence() and (origin.turns or not is_outside_turns):
+            sequence.add(pass_on)
         else:
             pass_on()
 
@@ -160,7 +158,9 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
         if not callable(callback):
             return original(future, callback)
         origin = _origin_of(future)
-        attachment = extension.load().Callback(_name_of(callback), origin.sources if origin else ())
+        name, sources = _name_of(callback), origin.sources if origin else ()
+        attachment, in_hook = extension.load().Callback(name, sources), races.attach(name, bool(sources))
+        function = functools.partial(in_hook.run, callback) if in_hook else callback
         _note_demand(origin)
         known = future if origin else None  # The callback gets this very object, since its origin goes with it.
         exits: list[BaseException] = []
@@ -168,12 +168,12 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
         @extension.for_pytorch
         def run(done: Any) -> Any:
             try:
-                return attachment.run(callback, known or done)
+                return attachment.run(function, known or done)
             except (KeyboardInterrupt, SystemExit) as error:
                 exits.append(error)
                 raise
 
-        sequence = ddp_hooks.current_sequence()
+        sequence = current_sequence()
         if origin and sequence and (origin.is_known_to_be_done() or (ddp_hooks.is_after_a_barrier() and _done(future))):
             derived, origin = original(future, run), _seen_done(origin)
         elif origin and sequence:
@@ -182,7 +182,7 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
             if ddp_hooks.must_precede_the_next_hook(callback):
                 sequence.finish()
         else:
-            if origin and origin.needs_only_collectives and is_in_an_action():
+            if origin and origin.needs_only_collectives and is_in_a_turn():
                 _await_end(future)  # So that it runs within the turn.
             derived = original(future, run)
         if exits:  # PyTorch would turn a Ctrl-C in a callback that runs at once into the future's error.
@@ -200,10 +200,9 @@ def _awaiting_sources(original: Callable[..., Any]) -> Callable[..., Any]:
         if (origin := _origin_of(future)) is None:
             return original(future)
         finish(origin.may_need)
-        may_need_a_later_turn = is_in_an_action() and origin.may_need_a_turn() and not _done(future)
-        with runner.waiting_for(future, _done) if may_need_a_later_turn else contextlib.nullcontext():
+        with contextlib.nullcontext() if origin.may_need_a_turn() else waiting_for_the_group():
             value = extension.load().wait_for_future(original, future, origin.sources)
-        if ddp_hooks.current_sequence():
+        if current_sequence():
             _set_origin(future, _seen_done(origin))
             ddp_hooks.note_awaited(origin.works)
         return value
@@ -214,13 +213,29 @@ def _awaiting_sources(original: Callable[..., Any]) -> Callable[..., Any]:
 def _noting_a_glance(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def done(future: Any) -> bool:
-        if not (is_done := original(future)):
-            _note_demand(_origin_of(future))
-        elif ddp_hooks.current_sequence() and (origin := _origin_of(future)):
-            _set_origin(future, _seen_done(origin))
-        return bool(is_done)
+        is_done, origin = bool(original(future)), _origin_of(future)
+        if not is_done:
+            _note_demand(origin)
+        if origin and current_sequence():
+            if origin.turns and (is_done or ddp_hooks.is_a_wait(future)):
+                finish(origin.turns.__contains__)
+            if is_done:
+                _set_origin(future, _seen_done(origin))
+        return is_done
 
     return done
+
+
+def _waiting_in_python(original: Callable[[Any], Any]) -> Callable[[Any], Any]:
+    """torch.jit.wait() would go past the future's own method."""
+
+    @functools.wraps(original)
+    def wait(future: Any) -> Any:
+        if _origin_of(future):
+            _await_end(future)
+        return original(future)
+
+    return wait
 
 
 @functools.cache
@@ -228,6 +243,7 @@ def install() -> None:
     for owner, name, wrap in [
         (Work, "get_future", _noting_sources),
         (torch._C, "_collect_all", _passing_sources_on),
+        (torch._C, "wait", _waiting_in_python),
         (torch._C.Future, "then", _announcing_callback),
         (torch._C.Future, "add_done_callback", _announcing_callback),
         (torch._C.Future, "wait", _awaiting_sources),

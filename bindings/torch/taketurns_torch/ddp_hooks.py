@@ -1,8 +1,8 @@
 """Keeps the callbacks of DistributedDataParallel's communication hooks from racing with the backward pass.
 
 A callback that starts a collective while backward() starts others would do so in another order on each rank. So a
-model's callbacks run one after the other on a thread of their own, which stops at their first collective. It goes on
-at the end of backward(), or when the hook waits for it. The backward pass itself never waits for a callback.
+model's callbacks run one after the other on a thread of their own, which stops at a collective in a shared group. It
+goes on at the end of backward(), or when the hook waits for it. The backward pass itself never waits for a callback.
 """
 
 from __future__ import annotations
@@ -21,31 +21,26 @@ from typing import Any
 
 import torch
 
-from . import extension, held_signals, turns
+from . import extension, held_signals, races, turns, wrappers
 from .lookup import native_group
+from .races import current_sequence
 from .turns import Sequence
 
 _Hook = Callable[[Any, Any], Any]
-_POLLS_OF_A_WAIT = 16  # A hook that asks one work so often is waiting for it.
+_POLLS_OF_A_WAIT = 16  # A hook that asks one work or future so often is waiting for it.
 
 
 class _ThreadState(threading.local):
     def __init__(self) -> None:
         self.awaited_works: collections.deque[weakref.ref[Any]] = collections.deque(maxlen=64)
-        self.polls: collections.Counter[int] = collections.Counter()  # In the running hook, by the work's id.
+        self.polls: collections.Counter[int] = collections.Counter()  # In the running hook, by the id of what it asks.
         self.is_after_a_barrier = False  # In the running hook.
         self.nested_passes = 0
 
 
 _this_thread = _ThreadState()
-_of_running_hook: contextvars.ContextVar[Sequence | None] = contextvars.ContextVar("sequence", default=None)
 # What is left to do in a step that a rank without inputs only shadows, under Join.
 _after_shadowing: contextvars.ContextVar[list[Callable[[], Any]] | None] = contextvars.ContextVar("left", default=None)
-
-
-def current_sequence() -> Sequence | None:
-    """None outside a hook."""
-    return _of_running_hook.get()
 
 
 def has_awaited(work: weakref.ref[Any]) -> bool:
@@ -59,6 +54,14 @@ def note_awaited(works: tuple[weakref.ref[Any], ...]) -> None:
 
 def is_after_a_barrier() -> bool:
     return _this_thread.is_after_a_barrier
+
+
+def is_a_wait(polled: Any) -> bool:
+    """Call it whenever a hook finds this unfinished. If a callback has stopped, every rank counts alike."""
+    _this_thread.polls[id(polled)] += 1
+    if is_waiting := _this_thread.polls[id(polled)] >= _POLLS_OF_A_WAIT:
+        _this_thread.polls.clear()
+    return is_waiting
 
 
 def _is_compressing_by_powersgd(state: Any) -> bool:
@@ -79,7 +82,7 @@ def _put_off(sequence: Sequence, hook: Callable[[], Any], group: Any) -> Any:
     """Runs the hook in a turn. The future that it returns may be completed in a later one."""
 
     def run(_: Any) -> None:
-        extension.load().before_a_collective((group or torch.distributed.group.WORLD).group_name)
+        turns.stop((group or torch.distributed.group.WORLD).group_name)
         thread_state.run(hook).add_done_callback(ended.set_result)
 
     def pass_failure_on(done: Any) -> None:
@@ -96,37 +99,32 @@ def _put_off(sequence: Sequence, hook: Callable[[], Any], group: Any) -> Any:
     return result
 
 
-def _run_hook(sequence: Sequence, comm_hook: _Hook, state: Any, bucket: Any) -> Any:
+def _run_hook(model: races.Model, comm_hook: _Hook, state: Any, bucket: Any) -> Any:
     if _is_compressing_by_powersgd(state):
         # One bucket's callbacks may clear the memory that the hook has prepared for the next, so the hook waits too.
-        return _put_off(sequence, lambda: comm_hook(state, bucket), state.process_group)
-    token = _of_running_hook.set(sequence)
+        return _put_off(model.sequence, lambda: comm_hook(state, bucket), state.process_group)
     _this_thread.polls.clear()
     _this_thread.is_after_a_barrier = False
-    try:
-        sequence.stretch = turns.Stretch(is_in_hook=True)
+    with model.running_its_hook(begins_a_pass=bucket.index() == 0):
         return comm_hook(state, bucket)
-    finally:
-        sequence.stretch = turns.Stretch(is_in_hook=False)
-        _of_running_hook.reset(token)
 
 
 def watching_the_hook(original: Callable[..., None]) -> Callable[..., None]:
     @functools.wraps(original)
     def register(reducer: Any, state: Any, comm_hook: _Hook) -> None:
-        sequence = Sequence()
+        model = races.Model(wrappers.group_name_of(reducer))
 
         def hook(state: Any, bucket: Any) -> Any:
             if not bucket.buffer().is_cpu:  # Its callbacks count on their thread's device and streams.
                 return comm_hook(state, bucket)
-            future = _run_hook(sequence, comm_hook, state, bucket)
-            if sequence.turns and (left := _after_shadowing.get()) is not None:
-                left += [sequence.finish, future.wait]
+            future = _run_hook(model, comm_hook, state, bucket)
+            if model.sequence.turns and (left := _after_shadowing.get()) is not None:
+                left += [model.end_pass, future.wait]
                 (future := torch.futures.Future()).set_result(bucket.buffer())
             elif torch._C._current_autograd_node() is None:
-                sequence.finish()  # A static graph's first buckets come after the pass, and none may be the last.
+                model.end_pass()  # A static graph's first buckets come after the pass, and none may be the last.
             elif bucket.is_last() or _this_thread.nested_passes == 1:  # DDP may skip the last bucket.
-                end_pass = extension.for_pytorch(sequence.end_pass)
+                end_pass = extension.for_pytorch(model.end_pass)
                 torch.autograd.Variable._execution_engine.queue_callback(end_pass)  # Before DDP's final wait.
             return future
 
@@ -145,7 +143,8 @@ def _seconds(timeout: timedelta | float = 0.0) -> float:
 def _finishing_its_callbacks(original: Callable[..., bool]) -> Callable[..., bool]:
     @functools.wraps(original)
     def wait(self: Any, *arguments: Any, **options: Any) -> bool:
-        start, result = time.monotonic(), original(self, *arguments, **options)
+        with turns.waiting_for_the_group():
+            start, result = time.monotonic(), original(self, *arguments, **options)
         if result:
             limit = _seconds(*arguments, **options)
             end = start + limit
@@ -163,14 +162,12 @@ def _minding_its_callbacks(original: Callable[[Any], bool]) -> Callable[[Any], b
 
     @functools.wraps(original)
     def is_completed(self: Any) -> bool:
-        if not original(self) or turns.do_others_follow(self):
+        if not original(self) or turns.others_that_follow(self):
             return False
         sequence = current_sequence()
-        if sequence and any(turn.follows(self) and not turn.has_ended for turn in sequence.turns):
-            _this_thread.polls[id(self)] += 1
-            if _this_thread.polls[id(self)] < _POLLS_OF_A_WAIT:
-                return False
-            _this_thread.polls.clear()
+        is_pending = sequence and any(turn.follows(self) and not turn.has_ended for turn in sequence.turns)
+        if is_pending and not is_a_wait(self):
+            return False
         turns.finish(lambda turn: turn.follows(self))
         note_awaited((weakref.ref(self),))
         return True

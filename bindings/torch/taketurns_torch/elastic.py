@@ -72,6 +72,7 @@ def join(
     name, _, nonce = rest.rpartition("/")
     if not (member and name and nonce):
         raise ValueError(f"taketurns: {address!r} is not what elastic.address() returns on a member")
+    serve_shrink_group()
     with held_signals.hold():
         carrier = joining.join_running(member, name, nonce, timeout.total_seconds(), options or Options())
         return _register(joining.backend_in(carrier), carrier.id, _no_store() if store is None else store, None)
@@ -180,8 +181,11 @@ class _Shrinking:
         return _Shrinking(shrink(excluded, self.group))
 
 
+@functools.cache
 def serve_shrink_group() -> None:
     """Its steps are replaced, since a program may have imported the function itself already."""
+    if not hasattr(c10d, "shrink_group"):
+        return
     find_backend: Callable[..., Any] = c10d._validate_shrink_backend_requirements
     finish: Callable[..., Any] = c10d._finalize_shrunk_group
 

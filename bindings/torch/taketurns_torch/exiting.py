@@ -73,20 +73,27 @@ def _after_exit_handlers(native: ModuleType) -> None:
     """Any exit handler may need the groups. atexit lets go of its handlers once all of them have run."""
     if _ends_a_worker(caller := sys._getframe().f_back):
         return  # It has left its groups already. A new worker also drops its parent's handlers from there.
-    # Python keeps any other exception that ends it in sys.last_value.
-    has_failed = _exit.code not in (None, 0) or hasattr(sys, "last_value")
+    has_failed = _exit.code not in (None, 0) or _has_ended_by_an_exception()
     _leave(native, has_failed=has_failed, will_finalize=caller is None)
+
+
+def _has_ended_by_an_exception() -> bool:
+    """Python keeps that one's traceback, but so do pytest, consoles and PyErr_Print() in programs that go on."""
+    if (traceback := getattr(sys, "last_traceback", None)) is None:
+        return False
+    frame = traceback.tb_frame
+    is_outermost = frame.f_back is None and frame.f_code.co_name in ("<module>", "_run_module_as_main")
+    is_at_a_prompt = hasattr(sys, "ps1") and (sys.flags.inspect or frame.f_code.co_filename.startswith("<stdin"))
+    return is_outermost and not is_at_a_prompt
 
 
 def _watch_for_system_exit(native: ModuleType) -> None:
     """A monitor, which Python has from 3.12 on, sees the SystemExit that leaves the program's outermost frame."""
     monitoring = getattr(sys, "monitoring", None)
-    running = [frame.f_code for frame in _frames_from(sys._current_frames().get(threading.main_thread().ident or 0))]
     for monitor in _UNRESERVED_MONITORS:
-        if monitoring and running and monitoring.get_tool(monitor) is None:
+        if monitoring and monitoring.get_tool(monitor) is None:
             monitoring.use_tool_id(monitor, "taketurns")
-            recorder = native.exit_recorder(running[-1], _exit)
-            monitoring.register_callback(monitor, monitoring.events.PY_UNWIND, recorder)
+            monitoring.register_callback(monitor, monitoring.events.PY_UNWIND, native.exit_recorder(_exit))
             monitoring.set_events(monitor, monitoring.events.PY_UNWIND)
             return
     native.record_exit_without_a_monitor(_exit)

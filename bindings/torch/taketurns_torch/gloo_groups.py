@@ -42,27 +42,32 @@ class Connections:
     def release(self, has_fault: bool) -> None:
         """Only a fault justifies cutting a call short."""
         while self._idle:
-            _disconnect(self._idle.pop())
+            disconnect(self._idle.pop())
         for group, since in list(self._idle_since.items()):
             now, is_idle = time.monotonic(), extension.load().is_done_with_gloo(group.group_name)
             self._idle_since[group] = (since or now) if is_idle else None
             if has_fault or (is_idle and now - (since or now) > _TIME_TO_DELIVER):
                 del self._idle_since[group]
-                _disconnect(group._get_backend(torch.device("cpu")))
+                disconnect(group._get_backend(torch.device("cpu")))
 
     def release_from_the_lost(self, survivors: set[int]) -> None:
         """A change may be over before release() is due. A frozen rank would then hold calls for Gloo's timeout."""
         for group in [group for group in self._idle_since if not self._ranks[group] <= survivors]:
             while not extension.load().is_done_with_gloo(group.group_name):
                 if time.monotonic() - self._start > _GRACE_AFTER_FAULT:
-                    _disconnect(group._get_backend(torch.device("cpu")))
+                    disconnect(group._get_backend(torch.device("cpu")))
                     break
                 time.sleep(_POLL)
 
 
-def _disconnect(backend: Any) -> None:
+def _connects_lazily() -> bool:
+    """As PyTorch reads it."""
+    return os.environ.get("TORCH_GLOO_LAZY_INIT", "").lower() in ("1", "y", "yes", "t", "true")
+
+
+def disconnect(backend: Any) -> None:
     """Gloo's abort() does nothing, but a wait that times out closes all of the group's connections."""
-    if os.environ.get("TORCH_GLOO_LAZY_INIT", "").lower() not in ("", "0", "n", "no", "f", "false"):
+    if _connects_lazily():
         return  # The receive would first connect to every rank, and that can abort the process.
     with contextlib.suppress(RuntimeError):
         receive = getattr(backend, "wrapped_pg", backend).recv_anysource([torch.empty(1, device="cpu")], _UNUSED_TAG)
@@ -96,7 +101,8 @@ def _meeting_first(original: Callable[..., None]) -> Callable[..., None]:
         if maker.f_code.co_name == "_create_gloo_process_group" and not options.get("enable_reconfigure"):
             maker = sys._getframe(2)  # From PyTorch 2.14 on.
         names = maker.f_locals if maker.f_code.co_name == "_new_process_group_helper" else {}
-        if (ranks := names.get("global_ranks_in_group")) and (world := native_group()) is not None:
+        ranks = None if _connects_lazily() else names.get("global_ranks_in_group")
+        if ranks and (world := native_group()) is not None:
             # The default group cannot know whether a rank that it has given up earlier is back.
             watched = [rank for rank in ranks if not _was_only_silent(world.loss_among([rank]))]
             check = functools.partial(_check, world, ranks, watched, time.monotonic() + _TIME_TO_RETURN)
@@ -108,7 +114,7 @@ def _meeting_first(original: Callable[..., None]) -> Callable[..., None]:
 
 
 def install() -> None:
-    if c10d.is_gloo_available() and "TORCH_GLOO_LAZY_INIT" not in os.environ:
+    if c10d.is_gloo_available():
         c10d.ProcessGroupGloo.__init__ = _meeting_first(c10d.ProcessGroupGloo.__init__)
     if wrapper := getattr(c10d, "_ProcessGroupWrapper", None):
         wrapper.__init__ = _noting_the_checker(wrapper.__init__)

@@ -16,7 +16,19 @@ from typing import Any
 import torch
 from torch._C._distributed_c10d import _resolve_process_group
 
-from . import callbacks, exiting, extension, failed_calls, held_signals, interrupts, network, objects, shims, untraced
+from . import (
+    callbacks,
+    exiting,
+    extension,
+    failed_calls,
+    held_signals,
+    interrupts,
+    network,
+    objects,
+    shims,
+    untraced,
+    wrappers,
+)
 from .keys import Keys
 from .lookup import native_group
 from .options import Options
@@ -96,6 +108,7 @@ def _load() -> Any:
     objects.install()
     failed_calls.install()
     shims.install()
+    wrappers.install()
     untraced.install()
     return native
 

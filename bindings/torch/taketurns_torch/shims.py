@@ -156,10 +156,6 @@ def install() -> None:
     gloo_groups.install()
     if sys.modules.keys() & {"lightning", "pytorch_lightning"}:
         torch.distributed.get_backend = _validating_as_with_gloo(torch.distributed.get_backend)
-    if hasattr(c10d, "shrink_group"):
-        from .elastic import serve_shrink_group
-
-        serve_shrink_group()
     if torch.__version__ < "2.9":
         torch.distributed.batch_isend_irecv = _joining_a_pipelines_batch(torch.distributed.batch_isend_irecv)
     if torch.__version__ < "2.13":

@@ -1,107 +1,87 @@
-"""Runs the callbacks of one model's hook in order, and lets them communicate only where every rank does."""
+"""Runs the callbacks of one model's hook in order, and lets their collectives begin only where every rank's do."""
 
 from __future__ import annotations
 
 import collections
+import contextlib
 import functools
 import itertools
 import math
 import os
+import queue
 import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
-from . import extension, held_signals, interrupts
-from .runner import Runner, await_earlier_actions_on, earlier_actions_on, is_in_an_action
-from .standstill import Place, Standstill
+import torch
 
-_SLICE = 0.05  # Seconds. A Ctrl-C that the kernel gives to another thread does not end a wait for a lock.
-_SHORT_SLICE = 0.001
-_STALL = 3.0  # A hook that stands still for so long is taken to be waiting for a callback.
-_CARE_IN_A_SHARED_GROUP = 10  # A wrong guess fails the job there, so it takes so many times as long.
+from . import extension, held_signals, interrupts, named_groups
 
-
-class Stretch:
-    """One call of a hook, or the time until the next. Its thread may be waiting for a callback by means of its own."""
-
-    def __init__(self, *, is_in_hook: bool) -> None:
-        self.is_in_hook = is_in_hook
-        self.standstill = Standstill(only_in_threading=not is_in_hook)  # The rest of the pass may well be slow.
-        self.has_waited = False
-        self.places: set[Place] = set()
+# Seconds. A Ctrl-C that the kernel gives to another thread does not end a wait for a lock. A timeout is counted in
+# slices too, so that a pause of the process adds only one.
+_SLICE = 0.05
 
 
 class Turn:
     """One callback's place in a Sequence."""
 
-    def __init__(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...], runner: Runner) -> None:
+    def __init__(self, sequence: Sequence, action: Callable[[], None], works: tuple[weakref.ref[Any], ...]) -> None:
         self.action = action
         self.number = next_number()
-        self.runner = weakref.ref(runner)
-        self.trainer = _this_thread.trainer
+        self.thread = threading.get_ident()  # The hook's.
         self._works = works
         self.may_communicate = threading.Event()
         self.is_cancelled = False
+        self.is_waiting_for_the_group = False
+        self.stall = 0.0  # Seconds for which it has held up backward() since such a wait.
         self.until_ended = threading.Lock()
         self.until_ended.acquire()
-        _unfinished.add(self)
+        _unfinished[self] = sequence
 
     @property
     def has_ended(self) -> bool:
-        return not hasattr(self, "action")
+        return self not in _unfinished
 
     def follows(self, work: Any) -> bool:
         return any(each() is work for each in self._works)
 
-    def run(self, before_a_collective: Callable[[Turn, str], None]) -> None:
-        native = extension.load()
-        native.call_before_collectives(functools.partial(before_a_collective, self))
-        try:
-            self.action()
-        finally:
-            native.call_before_collectives(None)
-            del self.action  # These hold tensors, and may hold the model.
-            _unfinished.discard(self)
-            self.until_ended.release()
 
-
-_unfinished: set[Turn] = set()
-next_number = itertools.count(1).__next__
-
-
-class _Trainer:
-    """A thread that runs hooks."""
-
+class _ThreadState(threading.local):
     def __init__(self) -> None:
-        self.sequences: weakref.WeakSet[Sequence] = weakref.WeakSet()  # Those to which it has added.
-        self.ending: Sequence | None = None  # The one that it waits for at the end of backward().
+        self.sequences: weakref.WeakSet[Sequence] = weakref.WeakSet()  # Those to which this thread has added.
+        self.turn: Turn | None = None
+
+
+_this_thread = _ThreadState()
+_unfinished: dict[Turn, Sequence] = {}
+_owners: dict[str, weakref.ref[Sequence] | None] = {}  # For each group, the only one that has used it in a pass.
+next_number = itertools.count(1).__next__
 
 
 class Sequence:
     """The callbacks of one model's hook, in the order of their attachment."""
 
-    def __init__(self) -> None:
+    def __init__(self, group_name: Callable[[], str], before_calls: Callable[..., None]) -> None:
         self.turns: collections.deque[Turn] = collections.deque()  # Those that nobody has waited for.
-        self.stretch: Stretch | None = None
-        self._trainer = _Trainer()
-        self._groups: frozenset[str] = frozenset()  # Those that the callbacks have used.
-        self._own_groups: set[str] = set()  # Nothing else had used these, so nothing can race with them.
-        self._places_of_waits: set[Place] = set()
-        self._patience_with_other_models = _STALL
+        self.group_name = group_name  # The model's.
+        self._before_calls = before_calls
+        self._last_number = 0
+        self._has_reached_a_collective = False
 
     @functools.cached_property
-    def _runner(self) -> Runner:
-        return Runner()
+    def _queue(self) -> queue.SimpleQueue[Turn | None]:
+        turns: queue.SimpleQueue[Turn | None] = queue.SimpleQueue()
+        threading.Thread(target=_serve, args=(turns, self._before_calls), name="taketurns-hooks", daemon=True).start()
+        weakref.finalize(self, turns.put, None).atexit = False
+        return turns
 
-    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = (), future: Any = None) -> Turn:
-        """It begins only once the earlier turns on that future, or on one of those works, have ended."""
-        self._trainer = _this_thread.trainer
-        self._trainer.sequences.add(self)
-        self.turns.append(turn := Turn(action, works, self._runner))
-        topics = works if future is None else (*works, weakref.ref(future))
-        self._runner.add(functools.partial(turn.run, self._await_permission), topics)
+    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = ()) -> Turn:
+        _this_thread.sequences.add(self)
+        self.turns.append(turn := Turn(self, action, works))
+        self._last_number = turn.number
+        self._queue.put(turn)
         return turn
 
     def finish(self, is_needed: Callable[[Turn], bool] = lambda _: True, end: float = math.inf) -> bool:
@@ -112,78 +92,97 @@ class Sequence:
         with held_signals.hold():
             for turn in due:
                 turn.may_communicate.set()
-            late = [turn for turn in due if not _await_end(turn, end)]
+            late = [turn for turn in due if not _await_end(turn, end, self._limit_the_stall)]
             self.turns.extendleft(reversed(late))
         return not late
 
-    def end_pass(self) -> None:
-        try:
-            self._trainer.ending = self
-            if self.turns:
-                self.finish()
-                self._runner.end_round()
-        finally:
-            self._trainer.ending = None
+    def _limit_the_stall(self, turn: Turn) -> None:
+        if turn.is_waiting_for_the_group or turn.number == self._last_number:
+            return
+        turn.stall += _SLICE
+        if turn.stall > (timeout := named_groups.timeout_of(group := self.group_name())):
+            del self._queue  # Its thread may never come back.
+            raise named_groups.fail(
+                group,
+                f"a callback of a DDP hook has held up the later ones for the group's timeout of {timeout:g} s. "
+                "They run one after the other, so none may wait for a later one",
+            )
 
-    def _await_permission(self, turn: Turn, group: str) -> None:
-        """A wrong guess here cannot mix up the data of this backend's collectives, since those have labels."""
-        if not group:  # Another rank's pass may need this message.
-            return self._runner.await_earlier_actions(may_pass=False)
-        ours = extension.load().group_named(group)
-        if group not in self._groups and ours and ours.calls() <= 1:
-            self._own_groups.add(group)
-        self._groups |= {group}
-        behind_another = 0.0
-        while not turn.may_communicate.wait(step := self._step()):
-            behind_another = behind_another + step if self._may_pass_another_model() else 0.0
-            if behind_another > self._patience_with_other_models:  # Other ranks may end their passes in another order.
-                self._patience_with_other_models = 0.0
-                turn.may_communicate.set()
-            elif self._is_trainer_waiting(step, group):
-                turn.may_communicate.set()
-        if turn.is_cancelled:
-            raise RuntimeError("taketurns: backward() has raised, so its callbacks start no collectives")
-        self._runner.await_earlier_actions(may_pass=ours is not None)
-
-    def _step(self) -> float:
-        return _SHORT_SLICE if self._places_of_waits or not self._patience_with_other_models else _SLICE
-
-    def _may_pass_another_model(self) -> bool:
-        if (ending := self._trainer.ending) is None or ending is self or not ending._groups:
-            return False
-        return all(other is self or self._groups.isdisjoint(other._groups) for other in list(self._trainer.sequences))
-
-    def _is_trainer_waiting(self, elapsed: float, group: str) -> bool:
-        if (stretch := self.stretch) is None or not (stretch.is_in_hook or group in self._own_groups):
-            return False
-        place = stretch.standstill.look(elapsed)
-        if place and stretch.standstill.seconds > _STALL / 2:
-            stretch.places.add(place)
-        if stretch.standstill.seconds >= _STALL * (1 if group in self._own_groups else _CARE_IN_A_SHARED_GROUP):
-            self._places_of_waits |= stretch.places
-        elif stretch.has_waited or place not in self._places_of_waits:  # It may be slow to wake from the last wait.
-            return False
-        stretch.standstill.seconds, stretch.has_waited = 0.0, True
-        return True
+    def _is_owner(self, group: Any, turn: Turn) -> bool:
+        """Of two models that want an unused group, the one that has attached first gets it, on every rank."""
+        if (name := group.name()) not in _owners:
+            earlier = [sequence for each, sequence in _unfinished.copy().items() if each.number < turn.number]
+            if not all(each._has_reached_a_collective for each in earlier):
+                return False
+            is_unused = group.calls() <= 1 and group is not named_groups.ours(self.group_name())  # Joining makes one.
+            _owners.setdefault(name, weakref.ref(self) if is_unused else None)
+        self._has_reached_a_collective = True
+        if not (is_owner := _owners[name] == weakref.ref(self)):
+            _owners[name] = None
+        return is_owner
 
 
-class _ThreadState(threading.local):
-    def __init__(self) -> None:
-        self.trainer = _Trainer()
+def _serve(turns: queue.SimpleQueue[Turn | None], before_calls: Callable[..., None]) -> None:
+    torch.set_grad_enabled(False)  # As in a hook.
+    extension.load().call_before_calls(before_calls)
+    while turn := turns.get():
+        _this_thread.turn = turn
+        turn.action()
+        del turn.action, _unfinished[turn]  # These hold tensors, and the sequence, whose end stops this thread.
+        turn.until_ended.release()
 
 
-_this_thread = _ThreadState()
+def is_in_a_turn() -> bool:
+    return _this_thread.turn is not None
 
 
-def _await_end(turn: Turn, end: float) -> bool:
+@contextlib.contextmanager
+def waiting_for_the_group() -> Iterator[None]:
+    """For a wait that has a timeout of its own."""
+    if turn := _this_thread.turn:
+        turn.is_waiting_for_the_group = True
+    try:
+        yield
+    finally:
+        if turn:
+            turn.is_waiting_for_the_group, turn.stall = False, 0.0
+
+
+def before_a_collective(name: str) -> None:
+    """In a group of this backend. No order can mix up data there, since those collectives have labels."""
+    group = extension.load().group_named(name)
+    if turn := _this_thread.turn:
+        stop(name, unless=functools.partial(_unfinished[turn]._is_owner, group, turn))
+    elif _this_thread.sequences:
+        _owners[group.name()] = None
+
+
+def stop(group: str, unless: Callable[[], bool] = lambda: False) -> None:
+    """A turn stays here, before a call in that group, until its hook or the end of backward() waits for it."""
+    turn, waited = _this_thread.turn, 0.0
+    with waiting_for_the_group():
+        while turn and not unless():
+            if turn.may_communicate.wait(_SLICE):
+                if turn.is_cancelled:
+                    raise RuntimeError("taketurns: backward() has raised, so its callbacks start no collectives")
+                return
+            if (waited := waited + _SLICE) > (timeout := named_groups.timeout_of(group)):
+                raise named_groups.fail(
+                    group,
+                    f"a callback of a DDP hook has stood before its call for the group's timeout of {timeout:g} s. "
+                    "It goes on when backward() ends or waits for its future, and a wait by other means is not seen. "
+                    "Call that future's wait(), or give the callback a group or a tag of its own",
+                )
+
+
+def _await_end(turn: Turn, end: float, after_a_slice: Callable[[Turn], None] = lambda _: None) -> bool:
     try:
         while not turn.until_ended.acquire(timeout=min(_SLICE, max(end - time.monotonic(), 0))):
             if turn.has_ended:  # A Ctrl-C has kept another wait from giving the lock back.
                 return True
             if time.monotonic() >= end:
                 return False
-            if runner := turn.runner():
-                runner.note_time(_SLICE)
+            after_a_slice(turn)
         turn.until_ended.release()
         return True
     except KeyboardInterrupt:
@@ -191,31 +190,25 @@ def _await_end(turn: Turn, end: float) -> bool:
         raise
 
 
-def _others_that_follow(work: Any) -> list[Turn]:
-    """The unfinished turns of another thread's hooks that follow this work."""
-    return [turn for turn in list(_unfinished) if turn.follows(work) and turn.trainer is not _this_thread.trainer]
-
-
-def do_others_follow(work: Any) -> bool:
-    """Whether await_others() would wait."""
-    return bool(earlier_actions_on((weakref.ref(work),)) if is_in_an_action() else _others_that_follow(work))
+def others_that_follow(work: Any) -> list[Turn]:
+    """The unfinished turns of another thread's hooks that follow this work. For a turn, those are later ones."""
+    turns = [] if is_in_a_turn() else list(_unfinished)
+    return [turn for turn in turns if turn.follows(work) and turn.thread != threading.get_ident()]
 
 
 def await_others(work: Any, end: float) -> bool:
     """It lets none communicate, since this thread's waits have another place on each rank."""
-    if is_in_an_action():
-        return await_earlier_actions_on((weakref.ref(work),), end)
-    return all(_await_end(turn, end) for turn in _others_that_follow(work))
+    return all(_await_end(turn, end) for turn in others_that_follow(work))
 
 
 def finish(is_needed: Callable[[Turn], bool], end: float = math.inf) -> bool:
     """Call it before a wait. Only the waits of the hooks' own thread have the same place on every rank."""
-    return all(sequence.finish(is_needed, end) for sequence in list(_this_thread.trainer.sequences))
+    return all(sequence.finish(is_needed, end) for sequence in list(_this_thread.sequences))
 
 
 def cancel_after(number: int) -> None:
     """For a backward pass that has raised. Its callbacks' collectives would race with the program's next ones."""
-    for sequence in list(_this_thread.trainer.sequences):
+    for sequence in list(_this_thread.sequences):
         for turn in sequence.turns:
             if turn.number > number:
                 turn.is_cancelled |= not turn.may_communicate.is_set()

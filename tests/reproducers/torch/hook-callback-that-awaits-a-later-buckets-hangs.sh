@@ -1,7 +1,7 @@
 #!/bin/bash
 # A DDP hook clips by the norm of all gradients. Each bucket's callback only computes: it notes its part, and waits for the
-# total, which the last one sets. A model's callbacks share one thread, so the first holds up the rest. backward() never
-# returns, not even at the group's timeout. CONTROL=1 has the model fit into one bucket.
+# total, which the last one sets. A model's callbacks share one thread, so the first holds up the rest. backward() should
+# raise at the group's timeout, and say why. CONTROL=1 has the model fit into one bucket, and must train.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import datetime, os, threading, torch, torch.distributed as dist
@@ -23,11 +23,14 @@ def give_up():
     verdict(True, f"rank {dist.get_rank()} is still in the backward() of step {step} after 15 s, with a timeout of 5 s")
     os._exit(0)
 (timer := threading.Timer(15, give_up)).start()
-for step in range(3):
-    parts, norm = [], torch.futures.Future()
-    model(torch.ones(2, 64)).sum().backward()
+try:
+    for step in range(3):
+        parts, norm = [], torch.futures.Future()
+        model(torch.ones(2, 64)).sum().backward()
+    verdict(False, f"rank {dist.get_rank()} has trained, with {len(parts)} buckets")
+except RuntimeError as error:
+    verdict(CONTROL or "none may wait for a later one" not in str(error), f"rank {dist.get_rank()}: {error}")
 timer.cancel()
-verdict(False, f"rank {dist.get_rank()} has trained, with {len(parts)} buckets")
 dist.destroy_process_group()
 J
 local_ranks

@@ -1,7 +1,6 @@
 #!/bin/bash
-# DDP runs on this backend. Its hook sums a count in a Gloo group, and the hook's callback sums a norm there. A callback's
-# collectives are to begin at the end of backward(), but those of another backend begin at once. So they race with the next
-# hook's, and counts are added to norms with no error. Release 0.4 gave right sums. CONTROL=1 uses no Gloo.
+# DDP runs on this backend. Its hook sums a count in a Gloo group, and the hook's callback sums a norm there. That races with
+# the next hook's, so backward() should raise before any count is added to a norm. CONTROL=1 uses no Gloo, and must not raise.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat > job.py <<'J'
 import datetime, torch, torch.distributed as dist
@@ -22,9 +21,13 @@ def hook(_, bucket):
 network = torch.nn.Sequential(*(torch.nn.Linear(256, 256) for _ in range(6)))
 model = torch.nn.parallel.DistributedDataParallel(network, bucket_cap_mb=0.1)
 model.register_comm_hook(None, hook)
-for _ in range(100): model(torch.ones(64, 256)).sum().backward()
+try:
+    for _ in range(100): model(torch.ones(64, 256)).sum().backward()
+    ending = "no error"
+except RuntimeError as error:
+    ending = str(error).splitlines()[0]
 wrong = sum(count != 2 for count in counts) + sum(norm != 200 for norm in norms)
-verdict(wrong > 0, f"{wrong} of {len(counts) + len(norms)} sums were wrong")
+verdict(wrong or (ending == "no error") != bool(CONTROL), f"{wrong} of {len(counts) + len(norms)} sums were wrong, with {ending}")
 dist.destroy_process_group()
 J
 local_ranks

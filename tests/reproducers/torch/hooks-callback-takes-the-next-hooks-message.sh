@@ -1,7 +1,7 @@
 #!/bin/bash
-# A DDP hook exchanges a count with the other rank by send and recv, and its callback exchanges a norm. Callbacks that
-# communicate are to follow the backward pass, but their messages begin at once. So they race with the next hook's, and counts
-# arrive as norms with no error. Release 0.4 does the same. CONTROL=1 gives the callback's messages another tag.
+# A DDP hook exchanges a count with the other rank by send and recv, and its callback exchanges a norm with the same tag. That
+# races with the next hook's, so backward() should raise before any count has arrived as a norm. Releases 0.4 and 0.5 swap them
+# with no error. CONTROL=1 gives the callback's messages another tag, and must not raise.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat > job.py <<'J'
 import datetime, torch, torch.distributed as dist
@@ -26,8 +26,13 @@ def hook(_, bucket):
 network = torch.nn.Sequential(*(torch.nn.Linear(256, 256) for _ in range(6)))
 model = torch.nn.parallel.DistributedDataParallel(network, bucket_cap_mb=0.1)
 model.register_comm_hook(None, hook)
-for _ in range(100): model(torch.ones(64, 256)).sum().backward()
-verdict(any(wrong), f"{sum(wrong)} of {len(wrong)} messages were wrong")
+try:
+    for _ in range(100): model(torch.ones(64, 256)).sum().backward()
+    ending = "no error"
+except RuntimeError as error:
+    ending = str(error).splitlines()[0]
+is_as_expected = ending == "no error" if CONTROL else "races with the backward pass" in ending
+verdict(any(wrong) or not is_as_expected, f"{sum(wrong)} of {len(wrong)} messages were wrong, with {ending}")
 dist.destroy_process_group()
 J
 local_ranks

@@ -1,7 +1,7 @@
 #!/bin/bash
 # P11: in a DDP hook "the backend keeps the second rule for you". The callbacks sum a norm. With WAY=slow, rank 0's hook once
-# takes 4 s for a write. With WAY=limit, a semaphore allows two buckets in flight. The backend's guess that the hook waits for a
-# callback then comes out differently on the ranks, and they fail with "the ranks differ". CONTROL=1 does neither.
+# takes 4 s for a write. With WAY=limit, a semaphore allows two buckets in flight, and the callbacks have a group of their own. A guess
+# that the hook waits for a callback would differ between the ranks, and fail them with "the ranks differ". CONTROL=1 does neither.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import os, threading, time, torch, torch.distributed as dist
@@ -9,10 +9,11 @@ from check import *
 dist.init_process_group(os.environ["BACKEND"])
 rank, way = dist.get_rank(), None if CONTROL else os.environ.get("WAY", "slow")
 slots = threading.Semaphore(2 if way == "limit" else 100)
+side = dist.new_group() if way == "limit" else None
 def hook(_, bucket):
     def clip(done):
         try:
-            dist.all_reduce(norm := done.value()[0].norm())
+            dist.all_reduce(norm := done.value()[0].norm(), group=side)
         finally:
             slots.release()
         return done.value()[0] / norm

@@ -15,7 +15,6 @@ import ranks
 import torch
 import torch.distributed as dist
 from ranks import hear, tell
-from taketurns_torch import runner, turns
 from test_callbacks import start, summed
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
 
@@ -221,70 +220,69 @@ def test_a_callback_keeps_its_place_if_a_worker_has_completed_its_future_early()
 
 def clip_by_all_buckets(way):
     start()
-    signal.alarm(20 if way == "event and shared norm" else 200)
-    runner._PATIENCE = 1
+    group, norm, known = ranks.world_with_timeout(2), torch.futures.Future(), threading.Event()
+    (lock := threading.Lock()).acquire()
 
     def hook(_, bucket):
         def clip(_):
-            squares.append(gradients.square().sum())
             if is_last:
-                while len(squares) < count:
-                    time.sleep(0.001)
                 if "shared norm" in way:
-                    dist.all_reduce(torch.ones(1))
+                    dist.all_reduce(torch.ones(1), group=group)
                 known.set()
                 norm.set_result(None)
                 lock.release()
-            if way == "lock":
-                lock.acquire()
-                lock.release()
-            else:
-                known.wait() if "event" in way else norm.wait()
-            return gradients.div_(sum(sorted(squares)))
+            {"lock": lock.acquire, "event": known.wait}.get(way.split()[0], norm.wait)()
+            return gradients
 
-        gradients, is_last, count = bucket.buffer(), bucket.is_last(), bucket.index() + 1
-        return dist.all_reduce(gradients, async_op=True).get_future().then(clip).then(lambda done: done.value())
+        gradients, is_last = bucket.buffer(), bucket.is_last()
+        return dist.all_reduce(gradients, group=group, async_op=True).get_future().then(clip)
 
-    model = model_with(hook, find_unused_parameters=True)
-    for _ in range(3):
-        squares, norm, known = [], torch.futures.Future(), threading.Event()
-        (lock := threading.Lock()).acquire()
+    model = model_with(hook, process_group=group, find_unused_parameters=True)
+    with pytest.raises(RuntimeError, match="held up the later ones for the group's timeout of 2 s"):
         backward(model)
-        check_gradients(model)
-        runner._PATIENCE = ranks.PATIENCE
-    assert len(squares) > 2
+    with pytest.raises(dist.DistBackendError, match="none may wait for a later one"):
+        dist.barrier(group)
 
 
-@pytest.mark.parametrize("way", ["future", "shared norm", "lock"])
-def test_a_callback_may_wait_for_that_of_a_later_bucket(way):
+@pytest.mark.parametrize("way", ["future", "shared norm", "lock", "event", "event and shared norm"])
+def test_a_callback_that_waits_for_a_later_buckets_fails_at_the_timeout(way):
     ranks.run(clip_by_all_buckets, 2, way)
 
 
-def test_a_callback_may_use_an_event_to_wait_for_a_later_bucket():
-    ranks.run(clip_by_all_buckets, 2, "event")
+def wait_in_a_group_with_a_longer_timeout():
+    """Rank 0's first callback receives what rank 1 sends long after its backward pass."""
+    rank, side = start(), dist.new_group()
+    group = ranks.world_with_timeout(2)
+
+    def hook(_, bucket):
+        future = dist.all_reduce(bucket.buffer(), group=group, async_op=True).get_future()
+        if rank == bucket.index() == 0:
+            future.then(lambda _: dist.recv(torch.ones(1), 1, side))
+        return future.then(lambda done: done.value()[0])
+
+    backward(model_with(hook, process_group=group, find_unused_parameters=True))
+    if rank == 1:
+        time.sleep(4)
+        dist.send(torch.ones(1), 0, side)
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
-def test_a_callback_may_use_an_event_to_wait_for_a_later_buckets_collective():
-    ranks.run(clip_by_all_buckets, 2, "event and shared norm")
+def test_a_callback_may_wait_longer_in_another_group():
+    ranks.run(wait_in_a_group_with_a_longer_timeout, 2)
 
 
 def pass_a_slow_callback(way):
-    """Rank 0's first callback stands still until the last bucket's has begun. Nothing that needs it may pass it."""
-    rank, events, works, last_has_begun = start(), [], [], threading.Event()
+    """Rank 0's first callback stands still for longer than the callbacks outside hooks may. Nothing may pass it."""
+    rank, events, works = start(), [], []
     signal.alarm(120)
-    runner._PATIENCE = 0.5
 
     def hook(_, bucket):
         def slow(_):
-            if rank == 0:
-                last_has_begun.wait()
-                time.sleep(1)
+            time.sleep(1.5 if rank == 0 else 0)
             dist.all_reduce(torch.ones(2))
             events.append("slow")
 
         def follow(_):
-            last_has_begun.set()
+            events.append("begun")
             ways = {"wait": works[0].wait, "poll": lambda: list(iter(works[0].is_completed, True))}
             ways.get(way, lambda: dist.all_reduce(torch.ones(3)))()
             events.append("last")
@@ -298,7 +296,7 @@ def pass_a_slow_callback(way):
         return works[-1].get_future().then(lambda done: done.value()[0])
 
     backward(model_with(hook, find_unused_parameters=True))
-    assert events == ["slow", "same future", "last"]
+    assert events == ["slow", "same future", "begun", "last"]
 
 
 @pytest.mark.parametrize("way", ["collective", "wait", "poll"])
@@ -355,10 +353,8 @@ def test_a_wait_behind_a_hooks_callback_keeps_its_timeout(on_a_worker):
     ranks.run(wait_with_a_timeout, 2, on_a_worker)
 
 
-def exchange_after_making_way(backend):
-    """Rank 1's first callback waits for a slow worker, and its later ones begin meanwhile."""
+def exchange_behind_a_slow_worker(backend):
     rank, group = start(), dist.new_group(backend=backend)
-    runner._PATIENCE = 0.5
 
     def hook(_, bucket):
         def exchange(_):
@@ -378,8 +374,8 @@ def exchange_after_making_way(backend):
 
 
 @pytest.mark.parametrize("backend", ["taketurns", "gloo"])
-def test_callbacks_that_pass_a_waiting_one_still_send_after_it(backend):
-    ranks.run(exchange_after_making_way, 2, backend)
+def test_callbacks_send_after_one_that_waits_for_a_worker(backend):
+    ranks.run(exchange_behind_a_slow_worker, 2, backend)
 
 
 def wait_for_an_event():
@@ -505,30 +501,69 @@ def summing_and_clipping(*arguments):
     return hook
 
 
-def limit_the_buckets_in_flight(way):
+def limit_the_buckets_in_flight(way, backend):
+    """With a backend, the callbacks have a group of their own."""
     rank, room, works, futures = start(), threading.Semaphore(2 if way == "semaphore" else 100), [], []
+    side = backend and dist.new_group(backend=backend)
     signal.alarm(ranks.PATIENCE)
 
     def hook(_, bucket):
         room.acquire()
         while way == "done" and futures and not futures[-1].done():
             time.sleep(0.001)
+        if way == "jit" and futures:
+            torch.jit.wait(futures[-1])
         if way == "counting":
             time.sleep(0.1 * rank)
             works[:] = [work for work in works if not work.is_completed()]
         works.append(dist.all_reduce(bucket.buffer(), async_op=True))
-        futures.append(works[-1].get_future().then(clipping(None, room.release)))
+        futures.append(works[-1].get_future().then(clipping(side, room.release)))
         return futures[-1]
 
     model = model_with(hook)
     for _ in range(12):
         backward(model)
         check_gradients(model)
+    dist.destroy_process_group()
 
 
-@pytest.mark.parametrize("way", ["semaphore", "done", "counting"])
-def test_a_hook_may_watch_its_callbacks_by_other_means_than_wait(way):
-    ranks.run(limit_the_buckets_in_flight, 2, way)
+@pytest.mark.parametrize(
+    ("way", "backend"),
+    [("semaphore", "taketurns"), ("semaphore", "gloo"), ("done", None), ("counting", None), ("jit", None)],
+)
+def test_a_hook_may_watch_its_callbacks_by_other_means_than_wait(way, backend):
+    ranks.run(limit_the_buckets_in_flight, 2, way, backend)
+
+
+def wait_unseen_for_a_shared_group(place):
+    start()
+    group, room = ranks.world_with_timeout(2), threading.Semaphore(1)
+
+    def clip(future):
+        try:
+            return clipping(group)(future)
+        finally:
+            room.release()
+
+    def await_the_first(_):
+        room.acquire()
+        room.acquire()
+
+    def hook(_, bucket):
+        if place == "hook":
+            room.acquire()
+        return dist.all_reduce(bucket.buffer(), group=group, async_op=True).get_future().then(clip)
+
+    model = model_with(hook, process_group=group, find_unused_parameters=True)
+    if place == "layer":
+        model.module[0].weight.register_hook(await_the_first)
+    with pytest.raises(RuntimeError, match="has stood before its call for the group's timeout of 2 s"):
+        backward(model)
+
+
+@pytest.mark.parametrize("place", ["hook", "layer"])
+def test_a_callback_that_stays_stopped_fails_at_the_timeout_and_says_why(place):
+    assert any("Call that future's wait()" in output for output in ranks.run(wait_unseen_for_a_shared_group, 2, place))
 
 
 def finish_all_buckets_at_the_last():
@@ -579,6 +614,27 @@ def test_two_models_may_share_a_backward_pass(shares_groups):
     ranks.run(train_two_models, 2, shares_groups)
 
 
+def train_two_models_with_one_side_group():
+    """Rank 0's first model is slow to reach the unused group, and rank 1's second."""
+    rank, side = start(), dist.new_group()
+
+    def hook(index, bucket):
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        future.then(lambda _: time.sleep(0.5 * (rank != index and bucket.index() == 0)))
+        return future.then(clipping(side))
+
+    models = [model_with(hook, index) for index in range(2)]
+    models[1].module[0].weight.register_hook(lambda _: time.sleep(1))
+    for order in (1, -1, 1):
+        sum(model(torch.randn(8, 96)).sum() for model in models[::order]).backward()
+        for model in models:
+            check_gradients(model)
+
+
+def test_two_models_callbacks_may_share_a_group_that_nothing_else_uses():
+    ranks.run(train_two_models_with_one_side_group, 2)
+
+
 def raise_between_buckets():
     start()
     has_run = threading.Event()
@@ -618,76 +674,6 @@ def test_an_error_that_the_backward_pass_catches_cancels_no_callback():
     ranks.run(catch_the_error_of_an_inner_pass, 2)
 
 
-def sum_in_a_gloo_group():
-    """Rank 0's hook is slow, so its callbacks are ready before its next sum, and rank 1's are not."""
-    rank, gloo, sums = start(), dist.new_group(backend="gloo"), set()
-
-    def add_up(value):
-        dist.all_reduce(total := torch.tensor(value), group=gloo)
-        sums.add((value, total.item()))
-
-    def hook(_, bucket):
-        def report(done):
-            time.sleep(0.3 * rank)
-            add_up(100)
-            return done.value()[0]
-
-        time.sleep(0.1 * (1 - rank))
-        add_up(1)
-        return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(report)
-
-    backward(model_with(hook, find_unused_parameters=True))
-    dist.destroy_process_group()
-    assert sums == {(1, 2), (100, 200)}
-
-
-def test_a_callbacks_sum_in_a_gloo_group_follows_the_backward_pass():
-    ranks.run(sum_in_a_gloo_group, 2)
-
-
-def receive_a_callbacks_message_in_the_hook():
-    rank = start()
-    signal.alarm(120)
-
-    def hook(_, bucket):
-        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
-        sent = future.then(lambda _: dist.send(torch.ones(1), 1 - rank))
-        dist.recv(torch.ones(1), 1 - rank)
-        return sent.then(lambda _: bucket.buffer())
-
-    backward(model_with(hook, find_unused_parameters=True))
-
-
-def test_a_hook_may_receive_what_another_ranks_callback_sends():
-    ranks.run(receive_a_callbacks_message_in_the_hook, 2)
-
-
-def wait_for_gloos_sum_on_only_one_rank():
-    rank, gloo, sums = start(), dist.new_group(backend="gloo"), []
-
-    def hook(_, bucket):
-        def report(_):
-            dist.all_reduce(total := torch.tensor(100), group=gloo)
-            sums.append(total.item())
-            return bucket.buffer()
-
-        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(report)
-        if rank == 0:
-            future.wait()
-        later.append(dist.all_reduce(torch.tensor(1), group=gloo, async_op=True))
-        return future
-
-    later = []
-    with contextlib.suppress(RuntimeError):
-        backward(model_with(hook))
-    assert all(work.wait() for work in later) and sums in ([], [200])
-
-
-@pytest.mark.xfail(strict=True, reason="a known issue")
-def test_gloos_sums_are_not_swapped_if_only_one_hook_waits():
-    ranks.run(wait_for_gloos_sum_on_only_one_rank, 2)
-
-
 def clip_in_many_steps():
     start()
     signal.alarm(ranks.PATIENCE // 2)
@@ -704,7 +690,7 @@ def test_callbacks_may_communicate_behind_the_debugging_wrapper():
 
 def await_a_callback_between_hooks(polls):
     start()
-    signal.alarm(20 if polls else 120)
+    signal.alarm(120)
 
     def await_callback(_):
         while polls and not has_run.is_set():
@@ -719,17 +705,13 @@ def await_a_callback_between_hooks(polls):
         check_gradients(model)
 
 
-def test_a_tensors_hook_may_wait_for_a_callback_by_an_event():
-    ranks.run(await_a_callback_between_hooks, 2, False)
-
-
-@pytest.mark.xfail(strict=True, reason="a known issue")
-def test_a_tensors_hook_may_poll_for_a_callback():
-    ranks.run(await_a_callback_between_hooks, 2, True)
+@pytest.mark.parametrize("polls", [False, True])
+def test_a_tensors_hook_may_wait_for_a_callback_that_has_a_group_of_its_own(polls):
+    ranks.run(await_a_callback_between_hooks, 2, polls)
 
 
 def wait_for_a_worker_between_hooks():
-    rank, turns._STALL = start(), 0.1
+    rank = start()
     model = model_with(summing_and_clipping(None), find_unused_parameters=True)
     model.module[2].weight.register_hook(lambda _: threading.Event().wait(3 * rank) or None)
     backward(model)

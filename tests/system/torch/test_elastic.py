@@ -1,5 +1,7 @@
 """Shrinking, growing and reconfiguring."""
 
+import copy
+import gc
 import os
 import random
 import runpy
@@ -360,6 +362,7 @@ def use_the_caches_of_another_thread():
 
     for _ in range(3):
         worker.submit(evaluate).result()
+        gc.freeze()
         elastic.shrink()
     assert len(tags) == 3
 
@@ -396,18 +399,68 @@ def test_no_code_from_the_compilers_cache_names_an_earlier_generation(tmp_path):
     ranks.run(compile_with_a_cache_on_disk, 2, TORCHINDUCTOR_CACHE_DIR=str(tmp_path), TORCHINDUCTOR_COMPILE_THREADS="1")
 
 
-def keep_the_old_wrapper():
+class Forwarding(torch.nn.parallel.DistributedDataParallel):
+    __hash__ = object.__hash__
+
+    def __eq__(self, other):
+        raise AssertionError
+
+    def __getattr__(self, name):
+        try:
+            return super().__getattr__(name)
+        except AttributeError:
+            return getattr(self.module, name)
+
+
+def keep_the_old_wrapper(way):
     dist.init_process_group("taketurns")
-    old = torch.nn.parallel.DistributedDataParallel(network := torch.nn.Linear(1, 1))
+    kind = Forwarding if way == "subclass" else torch.nn.parallel.DistributedDataParallel
+    old = kind(layer := torch.nn.Linear(1, 1))
+    if way == "copy":
+        layer = (old := copy.deepcopy(old)).module
     old(torch.ones(1))
+    if way == "frozen":
+        gc.freeze()
     elastic.shrink()
-    model = torch.nn.parallel.DistributedDataParallel(network)
+    model = kind(torch.nn.Sequential(layer) if way == "container" else layer)
     model(torch.tensor([2.0 * dist.get_rank()])).backward()
-    assert network.weight.grad == 1
+    assert layer.weight.grad == 1
+    with pytest.raises(RuntimeError, match="has been replaced"):
+        old(torch.ones(1))
 
 
-def test_a_wrapper_from_before_a_change_does_not_disturb_its_successor():
-    ranks.run(keep_the_old_wrapper, 2)
+@pytest.mark.parametrize("way", ["plain", "subclass", "container", "frozen", "copy"])
+def test_a_wrapper_from_before_a_change_does_not_disturb_its_successor(way):
+    ranks.run(keep_the_old_wrapper, 2, way)
+
+
+def give_an_old_wrapper_the_new_group():
+    dist.init_process_group("taketurns")
+    kept = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1))
+    elastic.shrink()
+    torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1))
+    kept._update_process_group(dist.group.WORLD)
+    kept(torch.tensor([2.0 * dist.get_rank()])).backward()
+    assert kept.module.weight.grad == 1
+
+
+def test_a_wrapper_that_nothing_replaces_may_take_the_new_group():
+    ranks.run(give_an_old_wrapper_the_new_group, 2)
+
+
+def wait_in_a_gloo_new_group():
+    dist.init_process_group("taketurns", timeout=timedelta(seconds=60))
+    if dist.get_rank() == 1:
+        ranks.tell("waiting")
+        with pytest.raises(dist.DistBackendError, match="rank 0 is waiting to shrink"):
+            dist.new_group(backend="gloo", timeout=timedelta(seconds=30))
+    ranks.hear("waiting") if dist.get_rank() == 0 else None
+    assert elastic.shrink().size() == 2
+
+
+@pytest.mark.parametrize("value", ["0", "False"])
+def test_a_change_ends_gloos_new_group_if_lazy_connecting_is_turned_off(value):
+    ranks.run(wait_in_a_gloo_new_group, 2, TORCH_GLOO_LAZY_INIT=value)
 
 
 def build_tuples_during_a_change():

@@ -309,6 +309,24 @@ def test_a_ctrl_c_that_was_caught_aborts_nothing_later(call):
     ranks.run(catch_ctrl_c, 2, call)
 
 
+def rest_after_ctrl_c():
+    """A sum is stuck meanwhile, but the main thread is not waiting for it."""
+    rank, _ = start()
+    if rank == 1:
+        hear("rested")
+    work = dist.all_reduce(total := torch.ones(1), async_op=True)
+    if rank == 0:
+        with pytest.raises(KeyboardInterrupt):
+            signal.raise_signal(signal.SIGINT)
+        time.sleep(2.5)
+        tell("rested")
+    assert work.wait() and total == 2
+
+
+def test_a_ctrl_c_that_was_caught_aborts_nothing_while_the_program_rests():
+    ranks.run(rest_after_ctrl_c, 2)
+
+
 def press_ctrl_c(where):
     rank, _ = start()
 
@@ -327,12 +345,17 @@ def press_ctrl_c(where):
         try:
             if where == "all futures":
                 torch.futures.wait_all([dist.irecv(torch.ones(1), 1).get_future() for _ in range(2)])
+            if where == "own future":
+                dist.barrier(async_op=True).get_future().then((own := torch.futures.Future()).set_result)
+                own.wait()
+            if where == "jit":
+                torch.jit.wait(dist.barrier(async_op=True).get_future())
             loss.backward() if where == "backward" else dist.barrier(async_op=True).get_future().wait()
         finally:
             time.sleep(0)  # Older versions raise the group's error first.
 
 
-@pytest.mark.parametrize("where", ["backward", "future", "all futures"])
+@pytest.mark.parametrize("where", ["backward", "future", "all futures", "own future", "jit"])
 def test_ctrl_c_ends_pytorch_s_own_waits_after_an_event_loop(where):
     ranks.run(press_ctrl_c, 2, where)
 

@@ -1,7 +1,9 @@
 """What a rank still does as it exits or destroys its groups."""
 
 import atexit
+import code
 import contextlib
+import ctypes
 import functools
 import gc
 import multiprocessing
@@ -105,7 +107,7 @@ def be_elsewhere_at_exit(place):
         "in a callback": lambda: future.set_result(None),
         "in a hook": lambda: train(lambda _, bucket: stay()),
         "after backward": lambda: train(stay_in_a_callback),
-        "before a hook's collective": lambda: (native.call_before_collectives(stay), dist.barrier()),
+        "before a hook's collective": lambda: (native.call_before_calls(stay), dist.barrier()),
     }
     threading.Thread(target=ways[place], daemon=True).start()
     has_come.wait()
@@ -361,6 +363,44 @@ def fail_with_a_collective_under_way(way, has_monitor=True):
 @pytest.mark.parametrize("way", ["status", "raised status", "raised status and callback", "exception"])
 def test_a_rank_that_fails_does_not_wait_for_its_collectives(way, has_monitor):
     ranks.run(fail_with_a_collective_under_way, 2, way, has_monitor, ends_badly=[1])
+
+
+def end_well_after_a_printed_exception(way):
+    """Rank 1's callback needs rank 0, which comes later than a failed rank would wait."""
+    dist.init_process_group("taketurns")
+    if dist.get_rank() == 0:
+        time.sleep(3)
+        return dist.all_reduce(torch.ones(1))
+    dist.all_reduce(torch.ones(1), async_op=True).get_future().then(lambda done: print("sum", done.value()[0].item()))
+    if way == "console":
+        code.InteractiveConsole().push("1 / 0")
+    elif way == "C":
+        ctypes.pythonapi.PyRun_SimpleString(b"1 / 0")
+    else:
+        try:
+            int("one")
+        except ValueError:  # As pytest does for a test that is expected to fail.
+            sys.last_type, sys.last_value, sys.last_traceback = sys.exc_info()
+    assert sys.last_value
+
+
+@pytest.mark.parametrize("way", ["console", "C", "pytest"])
+def test_an_exception_that_was_only_printed_does_not_cut_the_exit_short(way):
+    assert "sum 2.0" in ranks.run(end_well_after_a_printed_exception, 2, way)[1]
+
+
+def fail_after_joining_on_a_thread():
+    (thread := threading.Thread(target=dist.init_process_group, args=["taketurns"])).start()
+    thread.join()
+    if dist.get_rank() == 1:
+        dist.barrier(async_op=True).get_future().then(print)
+        sys.exit(3)
+    with pytest.raises(dist.DistBackendError, match="rank 1 has left"):
+        dist.recv(torch.ones(1), 1)
+
+
+def test_the_status_is_known_if_another_thread_has_loaded_the_backend():
+    ranks.run(fail_after_joining_on_a_thread, 2, ends_badly=[1])
 
 
 def beat_for_ever(destroys):

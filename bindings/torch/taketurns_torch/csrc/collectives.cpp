@@ -284,6 +284,7 @@ Backend::Result Backend::alltoall(Tensors& outputs, Tensors& inputs, const c10d:
 }
 
 Backend::Result Backend::send(Tensors& tensors, int destination, int tag) {
+  before_a_call(id(), getBackendName(), Envelope(true, destination, tag));
   Buffers buffers;
   const Input data = buffers.shown(only(tensors));
   return start({OpType::SEND, "taketurns:send"}, buffers, c10d::kUnsetTimeout,
@@ -296,6 +297,7 @@ Backend::Result Backend::recv(Tensors& tensors, int source, int tag) {
 }
 
 Backend::Result Backend::receive(Tensors& tensors, int source, int tag) {
+  before_a_call(id(), getBackendName(), Envelope(false, source, tag));
   Buffers buffers;
   const Output data = buffers.written(only(tensors));
   const OpType type = source == Group::kAnySource ? OpType::RECVANYSOURCE : OpType::RECV;

@@ -1,16 +1,19 @@
 #include "exit_status.h"
 
+#include "interpreter.h"
+
 namespace taketurns::pytorch {
 namespace {
 
 namespace py = pybind11;
 
-/// A monitor of unwinding frames, which copies the code of a SystemExit that leaves `outermost` to `exit`. It is
-/// native, so that it runs no signal handler and costs other exceptions little.
-py::cpp_function exit_recorder(const py::object& outermost, const py::object& exit) {
-  return py::cpp_function([outermost, exit](py::handle code, py::handle /*offset*/, py::handle exception) {
-    if (code.is(outermost) && PyErr_GivenExceptionMatches(exception.ptr(), PyExc_SystemExit) != 0)
-      exit.attr("code") = exception.attr("code");
+/// A monitor of unwinding frames, which copies the code of a SystemExit that leaves the main thread's outermost one to
+/// `exit`. It is native, so that it runs no signal handler and costs other exceptions little.
+py::cpp_function exit_recorder(const py::object& exit) {
+  return py::cpp_function([exit](py::handle /*code*/, py::handle /*offset*/, py::handle exception) {
+    if (PyErr_GivenExceptionMatches(exception.ptr(), PyExc_SystemExit) == 0 || !can_run_handlers()) return;
+    const py::handle frame(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+    if (frame && frame.attr("f_back").is_none()) exit.attr("code") = exception.attr("code");
   });
 }
 

@@ -82,6 +82,7 @@ pybind11::object wait_for_future(const pybind11::function& own_wait, const pybin
     const std::shared_ptr<Task> task = Callback::current() != nullptr ? source.task.lock() : nullptr;
     if (task && !task->group().is_inherited()) await_callbacks(*task, future);
   }
+  const std::shared_ptr<void> deaf_wait = begin_deaf_wait();
   pybind11::object value = own_wait(future);
   for (const Source& source : sources) {
     if (const std::shared_ptr<Task> task = source.task.lock()) task->group().free_replaced_data();

@@ -1,8 +1,10 @@
 #include "interpreter.h"
 
+#include <pybind11/stl.h>
 #include <taketurns_python/ctrl_c.h>
 #include <taketurns_python/daemons.h>
 #include <torch/csrc/Exceptions.h>
+#include <torch/csrc/autograd/engine.h>
 #include <torch/csrc/autograd/graph_task.h>
 #include <unistd.h>
 
@@ -19,8 +21,9 @@ std::atomic<bool> is_interrupted = false;
 std::atomic<Time> first_interrupt_in_call;
 std::atomic<bool> is_interrupt_repeated = false;
 std::atomic<void (*)(int)> pythons_handler = nullptr;
+const auto deaf_waits = std::make_shared<char>();  // Each holds a copy.
 
-thread_local PyObject* before_collectives = nullptr;  // A thread ends without the GIL, so this has no destructor.
+thread_local PyObject* before_calls = nullptr;  // A thread ends without the GIL, so this has no destructor.
 
 void on_interrupt(int number) {
   pythons_handler.load()(number);
@@ -51,6 +54,14 @@ void forget_interrupts() {
   is_interrupt_repeated = false;
 }
 
+/// A backward pass keeps its final callbacks until it has returned or raised.
+void note_backward_pass() {
+  static int last_pass = -1;
+  const int pass = torch::autograd::get_current_graph_task_id();
+  if (pass >= 0 && std::exchange(last_pass, pass) != pass)
+    torch::autograd::Engine::get_default_engine().queue_callback([wait = begin_deaf_wait()] {});
+}
+
 [[noreturn]] void throw_raised() {
   python_error raised;
   raised.persist();
@@ -63,16 +74,16 @@ bool can_run_handlers() { return thread_id() == getpid() && Py_IsInitialized() !
 
 bool is_in_backward() { return torch::autograd::get_current_graph_task_id() >= 0; }
 
-void call_before_collectives(pybind11::object function) {
-  Py_XDECREF(std::exchange(before_collectives, function.is_none() ? nullptr : function.release().ptr()));
+void call_before_calls(pybind11::object function) {
+  Py_XDECREF(std::exchange(before_calls, function.is_none() ? nullptr : function.release().ptr()));
 }
 
-void before_a_collective(const std::string& group) {
-  if (before_collectives == nullptr || interpreter_has_ended()) return;
+void before_a_call(const std::string& group, const std::string& backend, const std::optional<Envelope>& message) {
+  if (before_calls == nullptr || interpreter_has_ended()) return;
   const pybind11::gil_scoped_acquire gil;
-  const auto function = pybind11::reinterpret_borrow<pybind11::object>(before_collectives);  // It may replace itself.
+  const auto function = pybind11::reinterpret_borrow<pybind11::object>(before_calls);  // It may replace itself.
   try {
-    python::call(function, group);
+    python::call(function, group, backend, message);
   } catch (pybind11::error_already_set& error) {
     error.restore();
     throw_raised();
@@ -131,8 +142,13 @@ void announce_interrupts_to(int descriptor) {
 
 bool interrupt_may_be_pending() { return is_interrupted; }
 
+bool may_be_deaf() { return deaf_waits.use_count() > 1; }
+
+std::shared_ptr<void> begin_deaf_wait() { return can_run_handlers() ? deaf_waits : nullptr; }
+
 void follow_interrupts() {
   if (!can_run_handlers()) return;
+  note_backward_pass();
   wrap_pythons_handler();
   forget_interrupts();
   if (!is_interrupted.exchange(false)) return;

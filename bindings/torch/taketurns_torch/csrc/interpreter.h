@@ -5,6 +5,10 @@
 #include <taketurns/units.h>
 
 #include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <tuple>
 
 #include "ending.h"
 
@@ -27,10 +31,11 @@ bool can_run_handlers();
 bool is_in_backward();
 
 /// Sets the function, or None, that this thread calls before it starts a call. This one needs the GIL.
-void call_before_collectives(pybind11::object function);
-/// Calls that function with the name of the collective's group, or with none for a message or another device's call.
-/// Throws python_error if it raises.
-void before_a_collective(const std::string& group);
+void call_before_calls(pybind11::object function);
+/// Whether it is a send, its peer or -1 for any, and its tag.
+using Envelope = std::tuple<bool, int64_t, int64_t>;
+/// Calls that function with these arguments. A collective has no envelope. Throws python_error if it raises.
+void before_a_call(const std::string& group, const std::string& backend, const std::optional<Envelope>& message = {});
 
 /// Throws python_error if a Ctrl-C is pending. If the program has a handler of its own, that takes two.
 void raise_ctrl_c();
@@ -45,7 +50,11 @@ bool is_handling_exception();
 void announce_interrupts_to(int descriptor);
 /// False once the main thread is known to have handled the last SIGINT.
 bool interrupt_may_be_pending();
-/// Keeps those two up to date. Call it before whatever may lead to a wait.
+/// Whether the main thread is where PyTorch waits for futures, and so is deaf to Ctrl-C: in a backward pass that has
+/// made a call, or in a wait that holds a result of begin_deaf_wait().
+bool may_be_deaf();
+std::shared_ptr<void> begin_deaf_wait();
+/// Keeps those three up to date. Call it before whatever may lead to a wait.
 void follow_interrupts();
 
 }  // namespace taketurns::pytorch

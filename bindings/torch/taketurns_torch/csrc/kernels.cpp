@@ -54,6 +54,13 @@ bool is_message(const c10::FunctionSchema& schema) {
   return schema.name() == "c10d::send" || schema.name().starts_with("c10d::recv");
 }
 
+/// A message's last arguments are its peer, unless any will do, and its tag.
+std::optional<Envelope> envelope_of(const c10::FunctionSchema& schema, const torch::jit::Stack& arguments) {
+  if (!is_message(schema)) return std::nullopt;
+  const c10::IValue& peer = arguments[arguments.size() - 2];
+  return Envelope(schema.name() == "c10d::send", peer.isInt() ? peer.toInt() : -1, arguments.back().toInt());
+}
+
 /// A call's work is its last result.
 void note_if_gloos(c10d::ProcessGroup& group, const c10::FunctionSchema& schema, const torch::jit::Stack& results) {
   if (group.getBackend(c10::DeviceType::CPU)->getBackendName() != "gloo") return;
@@ -71,7 +78,10 @@ void dispatch_and_note(const c10::OperatorHandle& operation, c10::DispatchKeySet
   // Other devices, and the fake tensors of a compiler, do not reach the backend for CPUs.
   const bool is_on_cpu = keys.highestBackendKey() == c10::BackendComponent::CPUBit;
   // Here it comes before another backend, and before PyTorch's debugging wrapper, which communicates too.
-  before_a_collective(group && is_on_cpu && !is_message(operation.schema()) ? group->getGroupName() : "");
+  if (group && is_on_cpu) {
+    before_a_call(group->getGroupName(), group->getBackend(c10::DeviceType::CPU)->getBackendName(),
+                  envelope_of(operation.schema(), *stack));
+  }
   const uint64_t calls_before = SharedGroup::calls_of_this_thread();
   try {
     constexpr c10::DispatchKeySet kLater(c10::DispatchKeySet::FULL_AFTER, c10::DispatchKey::BackendSelect);

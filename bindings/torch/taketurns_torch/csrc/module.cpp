@@ -218,6 +218,8 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       .def("change_among", &SharedGroup::change_among, without_gil)
       .def("loss_among", &SharedGroup::loss_among, without_gil)
       .def(
+          "timeout", [](const SharedGroup& self) { return to_seconds(self.timeout()); }, without_gil)
+      .def(
           "set_timeout", [](SharedGroup& self, double seconds) { self.set_timeout(from_seconds(seconds)); },
           without_gil);
   py::class_<GroupEndpoint, std::shared_ptr<GroupEndpoint>>(module, "Endpoint", py::module_local())

@@ -30,6 +30,7 @@ void bind_signals(pybind11::module_& module) {
   module.def("aborts_for_unfinished", aborts_for_unfinished, WithoutGil());
   module.def("announce_interrupts_to", announce_interrupts_to);
   module.def("interrupt_may_be_pending", interrupt_may_be_pending);
+  module.def("may_be_deaf", may_be_deaf);
   module.def("is_ctrl_c_repeated", is_ctrl_c_repeated);
   module.attr("MIN_CTRL_C_GAP") = to_seconds(python::kMinCtrlCGap);
   module.def("keep_last_calls", SharedGroup::keep_last_calls, WithoutGil());
@@ -40,8 +41,7 @@ void bind_signals(pybind11::module_& module) {
           WithoutGil())
       .def("end", &Hold::end, WithoutGil());
   module.def("backlog_lookups", Backlog::lookups);
-  module.def("call_before_collectives", call_before_collectives);
-  module.def("before_a_collective", before_a_collective, WithoutGil());
+  module.def("call_before_calls", call_before_calls);
 }
 
 }  // namespace taketurns::pytorch
