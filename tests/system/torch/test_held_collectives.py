@@ -181,6 +181,29 @@ def test_a_result_is_kept_out_during_a_handler_until_something_asks_for_it():
     ranks.run(ask_during_a_handler, 2)
 
 
+def wait_for_one_of_two_callbacks():
+    rank, first, second, own_future = start(), torch.ones(4), torch.ones(4), torch.futures.Future()
+    side = dist.new_group()
+    if rank == 1:
+        return come_late("", lambda: (dist.all_reduce(first), dist.all_reduce(second, group=side)))
+    scaled = dist.all_reduce(first, async_op=True).get_future().then(lambda _: first.div_(4))
+    dist.all_reduce(second, group=side, async_op=True).get_future().then(lambda _: own_future.set_result(None))
+
+    def save():
+        let_the_late_rank_come("")
+        scaled.wait()
+        time.sleep(0.2)
+        assert first.unique() == 0.5 and second.unique() == 1
+        own_future.wait()
+        assert second.unique() == 2
+
+    handle(save)
+
+
+def test_a_wait_for_one_callback_brings_no_other_result_in():
+    ranks.run(wait_for_one_of_two_callbacks, 2)
+
+
 def go_on_after_a_handler():
     """The late rank comes only after further handlers, and further calls on the same tensor."""
     rank = start()

@@ -108,21 +108,20 @@ void Hold::end() {
   }
 }
 
-// Any of the handlers' own waits may be for a rank that waits for an answer to its message.
+// Any of the handlers' own waits may be for a rank that waits for an answer to its message. And any callback may be the
+// one to complete a program's own future.
 void Hold::on_wait(const Task* awaited) {
   auto& holds = per_process<Holds>();
   if (!holds.has_any) return;
+  const bool is_handlers = can_run_handlers();
   Tasks followed;
   std::unique_lock lock(holds.mutex);
   for (Hold* const hold : holds.active) {
-    const bool needs_callbacks = !awaited || (awaited->number() <= hold->last_call_ && awaited->has_followers());
-    const Callbacks needed = needs_callbacks      ? Callbacks::all
-                             : can_run_handlers() ? Callbacks::of_receives
-                                                  : Callbacks::none;
-    if (needed <= hold->going_on_) continue;
-    hold->going_on_ = needed;
+    if (!awaited || (awaited->number() <= hold->last_call_ && awaited->has_followers()))
+      hold->has_awaited_callbacks_ = true;
+    if (!is_handlers || (std::exchange(hold->has_waited_, true) && awaited)) continue;
     for (const auto& [call, task] : hold->held_) {
-      if (task->has_followers() && (needs_callbacks || task->is_receive())) followed.push_back(task);
+      if (task->has_followers() && (!awaited || task->is_receive())) followed.push_back(task);
     }
   }
   lock.unlock();
@@ -132,8 +131,9 @@ void Hold::on_wait(const Task* awaited) {
 bool Hold::lets_callbacks_follow(const Task& task) {
   auto& holds = per_process<Holds>();
   const std::lock_guard lock(holds.mutex);
-  const Callbacks needed = task.is_receive() ? Callbacks::of_receives : Callbacks::all;
-  return holds.active.empty() || holds.active.back()->going_on_ >= needed;
+  if (holds.active.empty()) return true;
+  const Hold& hold = *holds.active.back();
+  return hold.has_awaited_callbacks_ || (hold.has_waited_ && task.is_receive());
 }
 
 }  // namespace taketurns::pytorch

@@ -22,7 +22,7 @@ class Hold {
 
   /// A wait may need what callbacks do. Call this before one, with null if it is not for any particular task.
   static void on_wait(const Task* awaited);
-  /// Whether that has let the callbacks go on which follow this task.
+  /// Whether a callback that waits for this held task may go on, since one of those waits may need it.
   static bool lets_callbacks_follow(const Task& task);
 
  private:
@@ -37,8 +37,10 @@ class Hold {
   const Time start_ = std::chrono::steady_clock::now();
   const uint64_t last_call_ = Task::last_number();
   std::optional<Time> callbacks_seen_;
-  std::map<uint64_t, std::shared_ptr<Task>> held_;  // A lock of all holds guards this and the next.
-  enum class Callbacks : uint8_t { none, of_receives, all } going_on_ = Callbacks::none;
+  // A lock of all holds guards these.
+  std::map<uint64_t, std::shared_ptr<Task>> held_;
+  bool has_waited_ = false;
+  bool has_awaited_callbacks_ = false;
 };
 
 }  // namespace taketurns::pytorch
