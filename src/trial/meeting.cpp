@@ -66,33 +66,26 @@ Card own_card(const Options& options, const GroupEndpoint& endpoint) {
 }
 
 std::string advice_for_silence(const Options& options) {
-  return fmt::format("Start the trial on every host, with the same key, and let UDP pass between them.{}{}",
-                     options.key_advice.empty() ? "" : " ", options.key_advice);
+  return "Start the trial on every host, with the same key, and let UDP pass between them." +
+         (options.key_advice.empty() ? "" : " " + options.key_advice);
 }
 
 Group assemble(const GroupEndpoint& endpoint, const Options& options) {
-  const std::string first = with_port(options.launch.hosts.front(), options.port);
-  // The first host may start a whole timeout after this one, and then wait as long for the last.
+  // The others wait a little longer than the first host, which can tell them who is absent.
   const GroupOptions place{.name = std::string(kMeetingName),
-                           .timeout = 2 * options.timeout + options.silence / 2,
+                           .timeout = options.timeout + options.silence,
                            .silence = options.silence,
-                           .member_names = {first}};
+                           .member_names = {with_port(options.launch.hosts.front(), options.port)}};
+  const ChangeOptions growth{.newcomers = options.launch.count - 1, .patience = options.timeout};
   std::optional<Group> alone;
-  NextGroup next = options.launch.rank == 0
-                       ? alone.emplace(endpoint, place)
-                             .begin_change({.newcomers = options.launch.count - 1, .patience = options.timeout})
-                       : Group::begin_join(endpoint, place);
-  const Time deadline = std::chrono::steady_clock::now() + options.timeout;
-  while (!next.operation().wait_for(kWatchInterval)) {
-    check_interruption(options);
-    if (alone || std::chrono::steady_clock::now() < deadline || endpoint.statistics().received > Bytes()) continue;
-    throw Error(ErrorCode::peer_silent, fmt::format("the first host has not answered at {} for {}. {}", first,
-                                                    to_string(options.timeout), advice_for_silence(options)));
-  }
+  if (options.launch.rank == 0) alone.emplace(endpoint, place);
+  NextGroup next = alone ? alone->begin_change(growth) : Group::begin_join(endpoint, place);
+  while (!next.operation().wait_for(kWatchInterval)) check_interruption(options);
   try {
     return next.get();
   } catch (const Error& error) {
-    throw Error(error.code(), fmt::format("the hosts could not meet at {}, by UDP: {}", first, error.what()));
+    throw Error(error.code(), fmt::format("the {} hosts could not meet: {}. {}", options.launch.count, error.what(),
+                                          advice_for_silence(options)));
   }
 }
 

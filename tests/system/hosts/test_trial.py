@@ -105,6 +105,21 @@ def test_it_keeps_to_a_range_of_ports_and_prints_odd_names_as_text(world, hosts)
     assert output.startswith(r"Hosts  a\x1b[2J\xff{} (gpu08), a")
 
 
+def test_it_works_where_a_hosts_own_name_means_loopback(world, hosts):
+    for n, host in enumerate(hosts[:2], 1):
+        (world.folder / f"hosts{n}").write_text(f"127.0.1.1 gpu{n}\n10.0.{3 - n}.2 gpu{3 - n}\n")
+        host.run(f"mount --bind hosts{n} /etc/hosts")
+    assert "Every sum was right" in report_of([trial(host, "--hosts", "gpu[1-2]", *QUICK) for host in hosts[:2]])
+
+
+def test_it_works_through_public_addresses(world, hosts):
+    world.router.filter("prerouting", [f"ip daddr 192.0.2.{n} dnat to 10.0.{n}.2" for n in (1, 2, 3)], "nat")
+    world.router.filter("postrouting", [f"ip saddr 10.0.{n}.2 snat to 192.0.2.{n}" for n in (1, 2, 3)], "nat")
+    world.router.filter("forward", ["ct status dnat accept", "drop"])
+    options = ("--hosts", "192.0.2.[1-3]", *QUICK)
+    assert "Every sum was right" in report_of([trial(hosts[rank], *options, "--rank", str(rank)) for rank in range(3)])
+
+
 def test_it_works_over_ipv6(world):
     host = world.host()
     options = ("--hosts", "::1,::1", *QUICK)
@@ -122,7 +137,7 @@ def test_a_host_that_cannot_reach_the_first_is_told_what_to_check(world, hosts, 
     world.router.filter("forward", ["ip saddr 10.0.3.2 ip protocol udp drop"] if cause == "firewall" else [])
     processes = [trial(host, *THREE, *IMPATIENT) for host in hosts[:2]]
     error = failure(trial(hosts[2], *THREE, *IMPATIENT, key="other" if cause == "key" else "key"))
-    assert "the first host has not answered at 10.0.1.2:7411 for 4s" in error
+    assert "10.0.1.2:7411 does not answer, or has another key" in error
     assert "with the same key, and let UDP pass" in error
     for process in processes:
         assert "absent: 10.0.3.2" in failure(process)
@@ -133,6 +148,7 @@ def test_a_host_that_cannot_reach_the_first_is_told_what_to_check(world, hosts, 
     [
         ("tcp", "drop", r"TCP to 10.0.3.2:\d+ had no answer"),
         ("tcp", "reject with tcp reset", "cannot connect by TCP to 10.0.3.2"),
+        ("tcp", "ip length > 500 drop", "over tcp-.*: a sum has stalled"),
         ("udp", "drop", "UDP"),
     ],
 )
