@@ -1,19 +1,22 @@
 #!/usr/bin/env python3
-"""Checks `taketurns trial` against run.py's jobs, which share no code with it, on the same emulated paths.
+"""Checks `taketurns trial` against run.py's jobs, which share no code with it, on its paths.
 
-Run it as root, after building `noisy_path` and `taketurns_program`. A cell gives the mean slowdown and each run's.
-It exits with 1 if two means differ by over 0.03.
+Run it as root, after building `noisy_path` and `taketurns_program`. Each run gives a slowdown.
+It exits with 1 if their means differ by over 0.03. Single runs of TCP differ by far more, so it needs many.
 """
 
 import argparse
 import json
+import math
 import multiprocessing
 import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
+from multiprocessing.pool import Pool
 from pathlib import Path
-from statistics import fmean
+from statistics import fmean, stdev
 
 from paths import NoisyPath, parse_path
 from play import NEW_NETWORK, Case, libc, make_host, start_wire, words
@@ -23,14 +26,14 @@ TRANSPORTS = ("taketurns", "cubic")
 TOLERANCE = 0.03
 
 
-def slowdowns_of_trial(case: Case, rounds: int, program: Path) -> list[list[float]]:
+def slowdowns_of_trial(case: Case, program: Path) -> list[float]:
     """Its runs have about as many iterations as the case. It leaves the calling process in another namespace."""
     path = case.path
     hosts = [make_host(host, path) for host in range(path.ranks)]
     wire = start_wire(case, [cable for _, cable in hosts])
     turn = (1.2 * case.iterations + 2) * (case.compute + path.burst / 1e3)
-    options = words(hosts=f"10.0.0.[1-{path.ranks}]", tcp="cubic", connections=1, jobs=case.jobs, rounds=rounds)
-    options += words(size=f"{path.sum_bytes()}B", compute=f"{case.compute}s", duration=f"{2 * rounds * turn}s")
+    options = words(hosts=f"10.0.0.[1-{path.ranks}]", tcp="cubic", connections=1, jobs=case.jobs, rounds=1)
+    options += words(size=f"{path.sum_bytes()}B", compute=f"{case.compute}s", duration=f"{2 * turn}s")
     with tempfile.TemporaryDirectory() as folder:
         variables = os.environ | {"TAKETURNS_INTERFACE": "eth0", "XDG_CONFIG_HOME": folder}
         trials = []
@@ -42,39 +45,54 @@ def slowdowns_of_trial(case: Case, rounds: int, program: Path) -> list[list[floa
     wire.communicate()
     if not report:
         raise OSError(errors.decode())
-    return [[run["slowdown"] for run in each["rounds"]] for each in json.loads(report)["contenders"]]
+    return [each["slowdown"] for each in json.loads(report)["contenders"]]
 
 
-def compare(path: NoisyPath, rounds: int, build: Path) -> list[tuple[list[float], list[float]]]:
-    """The trial's slowdowns and run.py's, for each transport. The runs follow each other."""
-    shared = make_case(path, path.jobs, TRANSPORTS[0], 1, build)
-    with multiprocessing.get_context("fork").Pool(1, maxtasksperchild=1) as pool:
+def start(pool: Pool, path: NoisyPath, seed: int, build: Path) -> Callable[[], tuple[list[float], list[float]]]:
+    """The result waits for the trial's slowdown on each transport, and for run.py's."""
+    shared = make_case(path, path.jobs, TRANSPORTS[0], seed, build)
+    trial = pool.apply_async(slowdowns_of_trial, [shared, build / "taketurns"])
+    plays = [
+        [pool.apply_async(measure, [make_case(path, jobs, transport, seed, build), False]) for transport in TRANSPORTS]
+        for jobs in (path.jobs, 1)
+    ]
 
-        def call(jobs: int, transport: str, seed: int) -> float:
-            return mean_call([pool.apply(measure, [make_case(path, jobs, transport, seed, build), False])]) / 1e3
+    def result() -> tuple[list[float], list[float]]:
+        sharing, alone = ([shared.compute + mean_call([play.get()]) / 1e3 for play in some] for some in plays)
+        return trial.get(), [iteration / min(alone) for iteration in sharing]
 
-        own = pool.apply(slowdowns_of_trial, [shared, rounds, build / "taketurns"])
-        ideal = shared.compute + min(call(1, transport, 1) for transport in TRANSPORTS)
-        seeds = range(1, rounds + 1)
-        other = [[(shared.compute + call(path.jobs, name, seed)) / ideal for seed in seeds] for name in TRANSPORTS]
-    return list(zip(own, other, strict=True))
+    return result
+
+
+def agrees(title: str, own: list[float], other: list[float]) -> bool:
+    difference = fmean(own) - fmean(other)
+    error = math.hypot(stdev(own), stdev(other)) / math.sqrt(len(own))
+    print(f"{title}: {difference:+.3f}, standard error {error:.3f}")
+    for label, values in ("trial", own), ("run.py", other):
+        print(f"  {label} {fmean(values):.3f}:", *(f"{value:.2f}" for value in values), flush=True)
+    return abs(difference) <= TOLERANCE
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("paths", nargs="+", type=parse_path, help="as for run.py, with no TCP beside and no absences")
-    parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--build", type=Path, default=ROOT / "build", help="default: build")
+    add = parser.add_argument
+    add("paths", nargs="+", type=parse_path, help="as for run.py, with no TCP beside and no absences")
+    add("--runs", type=int, choices=range(2, 101), metavar="2..100", default=24)
+    add("--first-seed", type=int, default=1)
+    add("--build", type=Path, default=ROOT / "build", help="default: build")
+    add("--at-once", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4), help="runs side by side")
     options = parser.parse_args()
-    print("| path | transport | trial | run.py | difference |\n| --- | --- | --- | --- | --- |", flush=True)
-    worst = 0.0
-    for name, path in options.paths:
-        for transport, both in zip(TRANSPORTS, compare(path, options.rounds, options.build), strict=True):
-            cells = [f"{fmean(runs):.3f} ({' '.join(f'{run:.2f}' for run in runs)})" for runs in both]
-            difference = fmean(both[0]) - fmean(both[1])
-            worst = max(worst, abs(difference))
-            print(f"| {name} | {transport} | {' | '.join(cells)} | {difference:+.3f} |", flush=True)
-    return int(worst > TOLERANCE)
+    seeds = range(options.first_seed, options.first_seed + options.runs)
+    verdicts = []
+    with multiprocessing.get_context("fork").Pool(options.at_once, maxtasksperchild=1) as pool:
+        started = {name: [start(pool, path, seed, options.build) for seed in seeds] for name, path in options.paths}
+        for name, results in started.items():
+            runs = [result() for result in results]
+            for index, transport in enumerate(TRANSPORTS):
+                verdicts.append(
+                    agrees(f"{name}, {transport}", *([run[side][index] for run in runs] for side in (0, 1)))
+                )
+    return 0 if all(verdicts) else 1
 
 
 if __name__ == "__main__":

@@ -58,8 +58,9 @@ std::map<std::string, std::string> terms_of(const Options& options) {
 
 Card own_card(const Options& options, const GroupEndpoint& endpoint) {
   const std::string address = own_address(options);
+  const std::string own = telemetry::identify_process().host;
   const std::string name =
-      options.launch.lists_all() ? address : fmt::format("{} ({})", telemetry::identify_process().host, address);
+      options.launch.lists_all() || own == address ? address : fmt::format("{} ({})", own, address);
   return {options.launch.rank.value_or(-1),
           {status::printable(name), address, endpoint.address().port, default_congestion_control()},
           terms_of(options)};

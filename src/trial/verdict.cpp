@@ -18,7 +18,9 @@ constexpr double kOwnPartOfCores = 0.25;
 constexpr double kRoomOnThePath = 1.3;
 /// Its cores are the cause if it keeps this many busy.
 constexpr double kCoresOfABusyJob = 0.7;
+/// A host that loses these parts of its cores' time to the hypervisor gets a note, and counts as short of cores.
 constexpr double kNotableSteal = 0.05;
+constexpr double kLimitingSteal = 0.2;
 constexpr int kIterationsToSettle = 20;
 
 Outcome compare(const Figures& own, const Figures& tcp) {
@@ -70,6 +72,7 @@ class Limits {
   bool has_full_cores(size_t host) const {
     const Usage& usage = figures_.hosts[host];
     const double own = transport_time(usage) / (usage.quota * sending_);
+    if (usage.stolen > kLimitingSteal * usage.cores * usage.elapsed) return true;
     return own > kFullCores || (own > kOwnPartOfCores && usage.busy > kFullCores * usage.cores * sending_);
   }
 

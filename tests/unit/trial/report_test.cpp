@@ -123,6 +123,7 @@ TEST(TrialVerdict, SaysWhenTheCoresWereTheLimit) {
   EXPECT_THAT(full.sentence, HasSubstr("but the hosts' cores, not the network, limited taketurns (on gpu2)."));
   EXPECT_TRUE(verdict_with([](Usage& usage) { usage.quota = 0.5, usage.user = usage.busy = 9; }).is_limited_by_cores);
   EXPECT_TRUE(verdict_with([](Usage& usage) { usage.user = usage.checking = usage.busy = 60; }).is_limited_by_cores);
+  EXPECT_TRUE(verdict_with([](Usage& usage) { usage.busy += usage.stolen = 25; }).is_limited_by_cores);
   EXPECT_FALSE(verdict_with([](Usage& usage) { usage.user = usage.busy = 40; }).is_limited_by_cores);
 }
 
