@@ -40,9 +40,19 @@ A gather that a late rank holds up has taken the early ranks' blocks already, an
 
 ## What it costs
 
-Calls pay nothing while no signal comes.
+No call copies anything unless a signal comes. `bench/training/under_handler.py` ran with two ranks of four cores each, on an otherwise idle machine, by turns with release 0.5.
+The table has the median and the range of five runs, in ms.
 
-The hope was for less code. The waits and the counting of progress went, but the move needs a function in each layer from the plan down to the streams, and the library and the bindings grew by about 450 lines for it.
+| With a handler set | Shared memory, 0.5 | Now | UDP, 0.5 | Now |
+| --- | --- | --- | --- | --- |
+| FSDP, width 128 | 15.1 (14.4 to 16.0) | 13.9 (13.8 to 15.9) | 17.7 (16.3 to 17.8) | 17.2 (16.1 to 18.2) |
+| FSDP, width 1,024 | 88.6 (81.3 to 97.2) | 84.7 (77.2 to 91.9) | 95.5 (86.5 to 102.9) | 99.9 (85.5 to 104.6) |
+| A sum of 25 MB | 4.9 (4.7 to 5.1) | 5.0 (4.8 to 5.7) | 9.2 (8.0 to 10.7) | 8.6 (7.9 to 10.4) |
+| A sum of 16 bytes | 0.076 (0.062 to 0.078) | 0.077 (0.066 to 0.085) | 0.154 (0.154 to 0.156) | 0.157 (0.155 to 0.162) |
+
+The wide FSDP over UDP was 4.6% slower there, within the noise. So it ran 40 more times on each side, four jobs at a time: 122.1 ms against 125.2 ms in the mean, or 2.5% slower, with a standard error of 1.5%.
+
+The hope was for less code. The waits and the counting of progress went, but the move needs a function in each layer from the plan down to the streams, and the library and the bindings grew by about 500 lines for it.
 
 ## Wrong guesses
 
