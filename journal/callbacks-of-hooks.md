@@ -96,7 +96,13 @@ raises. The study found that all nine such cases of the tests fail on Gloo too. 
 
 `test_shipped_hooks.py` compares 16 settings of PyTorch's hooks with Gloo, bit for bit and under random delays. The quantization hooks need their gathers stacked for that, on both backends, and `batched_powerSGD_hook` fails its own assertion on both.
 
-The plan was to save 270 lines. The clocks were 214, but closing the first call's window, rule 3 and the claims took as many again.
+The plan was to save 270 lines. The clocks were 214, but closing the first call's window, rule 3 and the claims took more than that.
+
+### Random hooks
+
+920 random programs of two and three ranks used sums and messages of both backends in the hook and its callbacks, with random delays, and with waits on no rank, on all or on one.
+756 trained with right data, and 152 raised with none wrong. In 9, a message was wrong before the error, as below. No rank had wrong data without an error.
+The other 3 failed with "the ranks differ", because the pass took a group that the callbacks had claimed. Release 0.5 ordered those. `test_random_hooks_give_right_data_or_raise` draws more, without the waits on one rank, which take a timeout.
 
 ### What remains
 
@@ -105,4 +111,5 @@ The plan was to save 270 lines. The clocks were 214, but closing the first call'
 | Rank 0's callback sends on a tag that nothing has used. Rank 1's hook receives on it while its own callback, which will too, has not begun. | Rank 1's hook receives what rank 0's callback sends, and its own callback receives nothing. |
 
 Rank 1 cannot wait to see what its callback does, since that callback's sum may need a rank that is waiting for this hook. So the message is delivered. When the second call comes, the group fails, and `backward()` raises even if the program has caught the call's error.
+If the hook has used the tag before, a callback's message stops, so that takes a hook that waits on one rank alone. That rank's calls are then those of a right program in which all wait.
 The same holds between two callbacks whose futures the program's own threads complete in different orders: until the earlier one calls, it may be one that sends nothing.

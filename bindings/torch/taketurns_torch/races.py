@@ -141,10 +141,9 @@ def _before_a_call(group: str, backend: str, message: _Envelope | None) -> None:
     elif backend == NAME and not message:
         turns.before_a_collective(group)
     elif callback and callback.hooks_thread != threading.get_ident():
-        model = callback.model
-        if message and (model.of_this_pass.meets(channel) or model.beside_callbacks.meets(channel)):
-            turns.stop(group)  # Or another rank's pass could take the message before either has seen the race.
         _note(channel, callback, callback.models, is_the_pass=False)
+        if message and (callback.model.of_this_pass.meets(channel) or callback.model.beside_callbacks.meets(channel)):
+            turns.stop(group)  # Or another rank's pass could take the message before either has seen the race.
     else:  # A callback that runs on the hook's thread is part of the pass.
         _note(channel, callback, _this_thread.models, is_the_pass=True)
     if callback and backend == "gloo" and not message:

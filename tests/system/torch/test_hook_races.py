@@ -1,6 +1,7 @@
 """A DDP hook and its callbacks never take each other's messages, or each other's sums in a Gloo group."""
 
 import contextlib
+import os
 import random
 import signal
 import threading
@@ -10,6 +11,7 @@ import pytest
 import ranks
 import torch
 import torch.distributed as dist
+from taketurns_torch import named_groups
 from test_callbacks import start
 from test_ddp_hooks import backward, check_gradients, model_with
 
@@ -277,3 +279,46 @@ def receive_from_any_rank_beside_a_callback():
 
 def test_a_receive_from_any_rank_races_with_one_from_a_named_rank():
     ranks.run(receive_from_any_rank_beside_a_callback, 2)
+
+
+def train_a_random_hook(rank, seed):
+    program, delays, wrong = random.Random(seed), random.Random(seed + rank + 1), []
+    own, side, gloo = dist.new_group(), dist.new_group(), dist.new_group(backend="gloo")
+    channels = [(own, "sum"), (gloo, "sum"), (own, "single"), (own, "single", 1), (gloo, "single"), (side, "batch")]
+    of_hook, of_callback = (program.sample(channels, program.randint(1, 2)) for _ in range(2))
+    first_steps, waits = {"hook": program.choice([0, 2]), "callback": program.choice([0, 2])}, program.random() < 0.3
+    place = program.randint(0, len(of_hook))
+
+    def use(side, channels, value):
+        for channel in channels if step >= first_steps[side] else ():
+            time.sleep(delays.choice([0, 0, 0.002, 0.02]))
+            if exchange(value, *channel) != value:
+                wrong.append(channel[1])
+
+    def hook(_, bucket):
+        def report(done):
+            use("callback", of_callback, value + 1)
+            return done.value()[0]
+
+        use("hook", of_hook[:place], value := 100 * step + 10 * bucket.index())
+        future = dist.all_reduce(bucket.buffer(), group=own, async_op=True).get_future().then(report)
+        if waits:
+            future.wait()
+        use("hook", of_hook[place:], value + 2)
+        return future
+
+    model, races = model_with(hook, process_group=own), not waits and set(of_hook) & set(of_callback) - {channels[0]}
+    try:
+        for step in range(4):  # noqa: B007
+            backward(model)
+    except RuntimeError:
+        own.abort()  # As the end of the process would.
+        side.abort()
+        named_groups.fail(gloo.group_name, "the test is over")
+        assert races and "sum" not in wrong and not (wrong and first_steps["callback"] < first_steps["hook"])
+    else:
+        assert not races and not wrong
+
+
+def test_random_hooks_give_right_data_or_raise():
+    run(train_a_random_hook, [[random.randrange(1 << 30)] for _ in range(int(os.environ.get("HOOK_PROGRAMS", 12)))])
