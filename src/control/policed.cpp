@@ -51,7 +51,7 @@ Allowance Policed::allowance(Time now) const {
 }
 
 ControllerStatus Policed::status() const {
-  return {.guard = inner().status().guard, .policer_rate = policer_.limit().value_or(Rate())};
+  return {.guard = inner().status().guard, .policer_rate = policer_.allowed_rate()};
 }
 
 }  // namespace taketurns

@@ -18,6 +18,7 @@ class PolicerShare {
 
   /// A flow goes no lower, however much it loses.
   Rate floor() const { return top_ / 4; }
+  Rate top() const { return top_; }
   void on_allowed(const PolicerRate::Measurement& allowed);
   /// Returns the limit for a new burst.
   Rate on_burst(Rate limit, Time now);

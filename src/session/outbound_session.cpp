@@ -14,7 +14,7 @@ constexpr Bytes kUrgentWindow{36 << 10};
 // A flow with fewer packets than this to send gains nothing from more paths, and opens no sockets for them.
 constexpr int kMinPacketsToProbePaths = 16;
 // Nor does one behind a policer this slow. Dead ports can pass for a faster one, and must still be replaced.
-constexpr Duration kGapThatStopsPathProbes = std::chrono::milliseconds(1);
+constexpr Duration kGapThatStopsPathProbes = std::chrono::milliseconds(4);
 constexpr int kPathProbesInSilence = 2;
 // This caps the wait, because one pause of the peer can stretch the expected reply time to many seconds.
 constexpr Duration kMaxWaitBeforePathProbes = std::chrono::milliseconds(200);
