@@ -57,7 +57,7 @@ def refuse(rig: Rig, relay: Relay, case: str) -> None:
         expect_refusal(pair, "HistoryLostError", case)
     elif case == "other bytes":
         replace_folder(pair.folder / "send", None)
-        pair.plan["seed"] = f"{rig.seed}/other"
+        pair.plan |= {"seed": f"{rig.seed}/other", "loses_state": True}
         expect_refusal(pair, "DivergedError", case)
     else:
         other_key = pair.folder / "other-key"
