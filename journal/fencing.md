@@ -12,7 +12,7 @@ No clock admits anybody. A new process takes over on evidence or on a statement,
 
 | The new process | What admits it |
 | --- | --- |
-| It has the holder's lock. | The holder is dead. |
+| It is in the holder's folder, and has its lock. | The holder is dead. |
 | It is in the holder's folder after a reboot, and found the holder's save there. | The folder's inode and time of birth, which no copy of its files keeps |
 | It is on a copy, on an empty folder, or resumes at a cursor that its state does not know. | Only a higher attempt, from a launcher or a shared folder, or `accepts_new_peer` |
 
@@ -72,6 +72,7 @@ The second is closed by default for any sender that has attached once.
 | --- | --- |
 | A sender that was admitted again after its receiver's reboot counted as unsaved during the wait for the lease. A clone with the same count of openings then displaced it. | The Offer says whether the sender has saved its state. |
 | A sender that saved a referral from an earlier release had the holder but not its identity, and refused it at the next opening. | An identity that is not known refuses nobody. |
+| On real disks, a backup that replaced its folder was admitted or refused by chance, since ext4 often gives it the removed folder's inode. A receiver that had lost data then gave `fenced` in place of `history_lost`. | The folder's time of birth must match too, and a loss that cannot be repaired is reported first. |
 | The search itself compared a host's clock with true time, and so put every stale delivery in one excused class. We saw it since the other class was empty. | It uses true time. |
 
 Ages remain in one place. An ephemeral receiver ignores a sender that was opened before its present one attached, in place of reporting a restart. That can only delay a failure.

@@ -40,6 +40,8 @@ class SimulatedDisk : public Disk, private SharedFolders, private Timer {
   void skip_time(Duration step);
   /// The files move to a folder that is made anew, and so has another lock.
   void renew_folder() { folder_ = ++lock_; }
+  /// The same, but the new folder happens to get the inode of the one that was removed.
+  void renew_folder_in_place() { folder_ = ~folder_; }
   /// This disk becomes a clone of the other's blocks, so that the two folders have one name.
   void clone(const SimulatedDisk& original);
 

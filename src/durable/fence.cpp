@@ -23,7 +23,9 @@ bool follows_holder(const Credentials& end, const Credentials& peer) {
   if (holder.folder == 0) return !end.has_unknown_past;
   // A holder that never saved its state has left no identity in its folder.
   if (holder.opening != 0 && peer.peer_identity != 0 && end.identity != peer.peer_identity) return false;
-  return own.lock == holder.lock || (own.folder == holder.folder && own.opening > holder.opening);
+  // A copy can get a removed folder's inode, and so its lock. It is refused too, so that the outcome is no matter of
+  // luck.
+  return own.folder == holder.folder && (own.lock == holder.lock || own.opening > holder.opening);
 }
 
 }  // namespace

@@ -84,15 +84,18 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   // One new sender must get its Answer before another may replace it, or two would replace each other for ever.
   const bool answer_pending = session_ != nullptr && settled_epoch() != own.peer_epoch;
   if (answer_pending && offer.credentials.incarnation != own.peer_incarnation) return reject(not_now);
-  // This may be another worker, which a stray sender must not fail. A loss is the exception, and both ends report it.
   const Fence::Verdict order = fence_.judge(offer.credentials);
-  if ((order == Fence::Verdict::admitted || order == Fence::Verdict::unproven) && is_new_to(offer)) {
-    refusal_.emplace(ErrorCode::fenced, fmt::format("this receiver was refused, since {}", kNewReceiver));
-    if (is_over() || committed_.bytes >= offer.acknowledged_bytes || (seekable_ && offer.seekable))
-      return reject(detached(offer.binding, Detached::Cause::new_peer));
+  const bool is_new = (order == Fence::Verdict::admitted || order == Fence::Verdict::unproven) && is_new_to(offer);
+  // No statement would repair this loss, so both ends report it. One that has held the stream is only out of date.
+  const bool has_lost_data = committed_.bytes < offer.acknowledged_bytes && !(seekable_ && offer.seekable);
+  if ((is_new || order == Fence::Verdict::unproven) && has_lost_data && own.epoch == 0 && !is_over()) {
     fail(ErrorCode::history_lost, fmt::format("the receiver holds {} bytes, but had acknowledged {}", committed_.bytes,
                                               offer.acknowledged_bytes));
     return reject(reset_for(offer.binding).value());
+  }
+  if (is_new) {  // This may be another worker, which a stray sender must not fail.
+    refusal_.emplace(ErrorCode::fenced, fmt::format("this receiver was refused, since {}", kNewReceiver));
+    return reject(detached(offer.binding, Detached::Cause::new_peer));
   }
   const Fence::Verdict verdict = admit_peer(offer.credentials, durable_ ? 0 : ephemeral_epoch_);
   if (verdict == Fence::Verdict::unproven) return reject(Detached{offer.binding, Detached::Cause::unproven});

@@ -54,5 +54,5 @@ def resumes(name):
     return steps == [*map(str, range(20)), ""]
 
 
-results = {name: resumes(name) for name in ("0.1", "0.2", "0.3", "0.4")}
+results = {name: resumes(name) for name in ("0.1", "0.2", "0.3", "0.4", "0.5")}
 verdict(set(results.values()) != {True}, f"whether each release's stream resumed whole: {results}")

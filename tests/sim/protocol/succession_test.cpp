@@ -98,6 +98,15 @@ TEST_F(Succession, SenderOnAnotherFolderIsToldWhatToAddAndDisturbsNobody) {
   }
 }
 
+TEST_F(Succession, CopyIsRefusedThoughItHasTheRemovedFoldersInode) {
+  start_afresh(kSeekable);
+  a.host.disk().renew_folder_in_place();
+  a.restart();
+  open_on(a, kSeekable);
+  bed.run_for(100ms);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::fenced);
+}
+
 TEST_F(Succession, ReceiverOnACopyIsToldWhatToAddWhileItsSenderWaits) {
   start_afresh(kSeekable);
   b.host.pause();
@@ -110,6 +119,20 @@ TEST_F(Succession, ReceiverOnACopyIsToldWhatToAddWhileItsSenderWaits) {
   other.restart();
   other.open_sink({.durable = true, .seekable = true, .attempt = 1});
   deliver_more();
+}
+
+TEST_F(Succession, LossThatNoStatementWouldRepairIsReportedAsALoss) {
+  for (const bool is_empty : {true, false}) {
+    start_afresh(kDurable);
+    const sim::SimulatedDisk::Files backup = b.host.disk().files();
+    deliver_more();
+    restart_after(is_empty ? Mishap::wipe : Mishap::restore, b, backup);
+    b.host.disk().renew_folder();
+    open_on(b, kDurable);
+    bed.run_for(1s);
+    EXPECT_EQ(failure_of(*sender), ErrorCode::history_lost) << is_empty;
+    EXPECT_EQ(failure_of(*sink->stream), ErrorCode::history_lost) << is_empty;
+  }
 }
 
 TEST_F(Succession, EmptyReceiverNeedsBothAnAttemptAndEitherANameOrTheCursor) {
