@@ -73,6 +73,9 @@ The second is closed by default for any sender that has attached once.
 | A sender that was admitted again after its receiver's reboot counted as unsaved during the wait for the lease. A clone with the same count of openings then displaced it. | The Offer says whether the sender has saved its state. |
 | A sender that saved a referral from an earlier release had the holder but not its identity, and refused it at the next opening. | An identity that is not known refuses nobody. |
 | On real disks, a backup that replaced its folder was admitted or refused by chance, since ext4 often gives it the removed folder's inode. A receiver that had lost data then gave `fenced` in place of `history_lost`. | The folder's time of birth must match too, and a loss that cannot be repaired is reported first. |
+| **A wrong answer, in one of 100,000 seeds.** A sender that restarted during the wait for a lease counted the wait by the time since boot. That clock had jumped, so the old receiver handed over an acknowledged message. Release 0.5 counted in the same way. | The sender saves the time for which it has really waited. The time since boot now serves only the receiver's lease, which a jump shortens. |
+| In five of those seeds, a sender missed the Answer with its new epoch, and took that epoch for a successor's. | No epoch fences a process that has the holder's lock. |
+| **A wrong answer, found by a tester.** A job was submitted again on its own folders, and its launcher counted from zero. A frozen elder then had the higher attempt, and took over. | A state keeps the highest attempt that it has admitted. |
 | The search itself compared a host's clock with true time, and so put every stale delivery in one excused class. We saw it since the other class was empty. | It uses true time. |
 
 Ages remain in one place. An ephemeral receiver ignores a sender that was opened before its present one attached, in place of reporting a restart. That can only delay a failure.

@@ -9,7 +9,7 @@ SimulatedDisk::SimulatedDisk(EventQueue& queue, uint32_t host, DiskOptions optio
       options_(options),
       random_(random),
       dispatch_(std::move(dispatch)),
-      boot_((uint64_t{host} << 32) + 1) {}
+      lock_((uint64_t{host} << 32) + 1) {}
 
 std::vector<std::byte> SimulatedDisk::read(const std::string& file, Duration /*timeout*/) {
   for (PendingWrite& write : pending_) {
@@ -75,12 +75,11 @@ void SimulatedDisk::forget_writes() {
   queue_.cancel(*this);
 }
 
-Uptime SimulatedDisk::uptime() const { return {boot_, queue_.now().time_since_epoch() + uptime_offset_}; }
+Duration SimulatedDisk::uptime() const { return queue_.now().time_since_epoch() + uptime_offset_; }
 
 void SimulatedDisk::skip_time(Duration step) { step < Duration{} ? reboot() : void(uptime_offset_ += step); }
 
 void SimulatedDisk::reboot() {
-  ++boot_;
   ++lock_;
   uptime_offset_ = -queue_.now().time_since_epoch();
 }

@@ -30,7 +30,7 @@ class SimulatedDisk : public Disk, private SharedFolders, private Timer {
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
   uint64_t lock() const override { return lock_; }
   uint64_t folder() const override { return folder_; }
-  Uptime uptime() const override;
+  Duration uptime() const override;
   SharedFolders& shared_folders() override { return *this; }
   /// Disks that are given the same counts of attempts share their folders.
   void share(std::shared_ptr<std::map<std::string, uint32_t>> attempts) { attempts_ = std::move(attempts); }
@@ -94,9 +94,8 @@ class SimulatedDisk : public Disk, private SharedFolders, private Timer {
   std::string hung_file_;
   Duration time_each_{};
   Duration uptime_offset_{};
-  uint64_t boot_;
-  uint64_t lock_ = boot_;
-  uint64_t folder_ = boot_;
+  uint64_t lock_;
+  uint64_t folder_ = lock_;
   std::shared_ptr<std::map<std::string, uint32_t>> attempts_;
   Files cached_;
   Files durable_;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "base/real_now.h"
 #include "disk/attempt_files.h"
@@ -114,14 +113,10 @@ class FolderDisk::Queue {
 FolderDisk::FolderDisk(std::filesystem::path folder, std::function<void()> wake, TransportClock clock)
     : clock_(clock),
       queue_(std::make_shared<Queue>(std::move(folder), std::move(wake))),
-      lock_(name_of(boot_, queue_->folder.value().inode())),
+      lock_(name_of(read_boot(), queue_->folder.value().inode())),
       folder_(name_of(0, queue_->folder.value().birth())) {}
 
-// Times of different paces cannot be compared, so each pace counts as another boot.
-Uptime FolderDisk::uptime() const {
-  const uint64_t pace = std::bit_cast<uint64_t>(clock_.slow_motion()) ^ std::bit_cast<uint64_t>(1.0);
-  return {boot_ ^ (pace << 1), clock_.from_real(Time(time_since_boot())).time_since_epoch()};
-}
+Duration FolderDisk::uptime() const { return clock_.from_real(Time(time_since_boot())).time_since_epoch(); }
 
 void FolderDisk::close() {
   Queue& queue = *queue_;

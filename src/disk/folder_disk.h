@@ -27,7 +27,7 @@ class FolderDisk final : public Disk, private SharedFolders {
   void write(const std::string& file, size_t offset, std::vector<std::byte> bytes, Report report) override;
   uint64_t lock() const override { return lock_; }
   uint64_t folder() const override { return folder_; }
-  Uptime uptime() const override;
+  Duration uptime() const override;
   SharedFolders& shared_folders() override { return *this; }
   /// Calls the reports of the writes that have ended.
   void report_finished();
@@ -57,7 +57,6 @@ class FolderDisk final : public Disk, private SharedFolders {
                                    const Meanwhile& meanwhile = nullptr);
 
   const TransportClock clock_;
-  const uint64_t boot_ = read_boot();
   const std::shared_ptr<Queue> queue_;  // The threads share it, and may outlive this object.
   const uint64_t lock_;
   const uint64_t folder_;

@@ -23,7 +23,7 @@ class AttemptGuard final : public Disk {
   SharedFolders& shared_folders() override { return disk_.shared_folders(); }
   uint64_t lock() const override { return disk_.lock(); }
   uint64_t folder() const override { return disk_.folder(); }
-  Uptime uptime() const override { return disk_.uptime(); }
+  Duration uptime() const override { return disk_.uptime(); }
 
  private:
   Disk& disk_;

@@ -6,6 +6,8 @@
 namespace taketurns {
 namespace {
 
+constexpr Duration kWaitSavedEvery = std::chrono::milliseconds(100);
+
 // Each end last dealt with another state than the other's.
 bool are_strangers(const Credentials& a, const Credentials& b) {
   return a.peer_identity != 0 && a.peer_identity != b.identity && b.peer_identity != 0 && b.peer_identity != a.identity;
@@ -13,6 +15,12 @@ bool are_strangers(const Credentials& a, const Credentials& b) {
 
 bool is_later_attempt(const Credentials& end, const Credentials& peer) {
   return end.origin.attempt > peer.peer_origin.attempt;
+}
+
+// A process that runs cannot have been superseded by an earlier attempt, or by a holder that had its lock.
+bool has_void_epoch(const Credentials& end, const Credentials& peer) {
+  const bool has_holders_lock = end.origin.lock != 0 && end.origin.lock == peer.peer_origin.lock;
+  return are_strangers(end, peer) || (end.epoch < peer.peer_epoch && (has_holders_lock || is_later_attempt(end, peer)));
 }
 
 // Whether `end` is the last incarnation of its end that `peer` has admitted, or is known to come after that one.
@@ -30,19 +38,26 @@ bool follows_holder(const Credentials& end, const Credentials& peer) {
 
 }  // namespace
 
-Fence::Fence(const Credentials& own, const SavedHolder& holder, const Clock& clock, const Disk* disk)
-    : clock_(clock), disk_(disk), own_(own), holder_(holder) {
-  own_.peer_origin = holder.origin;
-  if (disk != nullptr && holder.awaits_expiry)
-    lease_expires_ = clock.awake() + kSuccessorsWait - disk->uptime().since(holder.wait_began).value_or(Duration{});
+Fence::Fence(const Credentials& own, const SavedHolder& holder, const Clock& clock, bool grants_leases)
+    : clock_(clock), grants_leases_(grants_leases), own_(own), holder_(holder.origin) {
+  own_.peer_origin = holder_;
+  if (holder.awaits_expiry) lease_expires_ = clock.awake() + kSuccessorsWait - holder.waited;
 }
 
-SavedHolder Fence::holder() const { return {holder_.origin, awaits_expiry(), holder_.wait_began}; }
+// No clock that outlasts this process can be trusted not to jump, so the wait is saved as it passes.
+SavedHolder Fence::holder() const {
+  if (!awaits_expiry()) return {holder_};
+  const Duration waited = kSuccessorsWait - (lease_expires_ - clock_.awake());
+  return {holder_, true, waited - waited % kWaitSavedEvery};
+}
 
 Fence::Verdict Fence::judge(const Credentials& peer) const {
+  const bool follows = follows_holder(peer, own_);
+  // What a replaced peer was told may be from an earlier count, so this comes first.
+  if (!follows && peer.origin.attempt < holder_.attempt) return Verdict::peer_is_past_attempt;
   if (own_.origin.attempt < peer.peer_attempt) return Verdict::past_attempt;
   if (peer.origin.attempt < own_.peer_attempt) return Verdict::peer_is_past_attempt;
-  if (!follows_holder(peer, own_)) return Verdict::peer_is_unproven;
+  if (!follows) return Verdict::peer_is_unproven;
   return follows_holder(own_, peer) ? Verdict::admitted : Verdict::unproven;
 }
 
@@ -66,7 +81,7 @@ Fence::Verdict Fence::exchange_epochs(const Credentials& peer, uint64_t floor) {
   if (peer.peer_incarnation == own_.incarnation) {
     adopt_epoch(peer.peer_epoch);
   } else {
-    if (are_strangers(own_, peer) || is_later_attempt(own_, peer)) own_.epoch = 0;  // It is a newcomer there.
+    if (has_void_epoch(own_, peer)) own_.epoch = 0;  // It is a newcomer there.
     if (observe_epoch(peer.peer_epoch)) return Verdict::superseded;
   }
   own_.peer_epoch = newcomer ? std::max(peer.highest_epoch, floor) + 1 : std::max(own_.peer_epoch, peer.epoch);
@@ -75,32 +90,28 @@ Fence::Verdict Fence::exchange_epochs(const Credentials& peer, uint64_t floor) {
 
 // A peer that has the holder's lock shows that the holder is dead. An attempt between the two may have run elsewhere.
 bool Fence::may_have_live_predecessor(const EndOrigin& peer) const {
-  const EndOrigin& holder = holder_.origin;
-  if (holder.lock == 0) return peer.attempt > 0;
-  return (peer.lock != holder.lock && !is_holder_discharged_) || peer.attempt > uint64_t{holder.attempt} + 1;
+  if (holder_.lock == 0) return peer.attempt > 0;
+  return (peer.lock != holder_.lock && !is_holder_discharged_) || peer.attempt > uint64_t{holder_.attempt} + 1;
 }
 
 void Fence::make_holder(const Credentials& peer) {
   if (std::exchange(own_.peer_incarnation, peer.incarnation) == peer.incarnation) return;
-  if (disk_ != nullptr && may_have_live_predecessor(peer.origin)) {
-    lease_expires_ = clock_.awake() + kSuccessorsWait;
-    holder_.wait_began = disk_->uptime();
-  }
+  if (grants_leases_ && may_have_live_predecessor(peer.origin)) lease_expires_ = clock_.awake() + kSuccessorsWait;
   is_holder_confirmed_ = is_holder_discharged_ = false;
-  own_.peer_identity = peer.identity;
+  // A launcher may count afresh, and the attempts that were replaced must stay so.
+  const uint32_t highest = std::exchange(own_.peer_identity, peer.identity) == peer.identity ? holder_.attempt : 0;
   own_.peer_attempt = peer.origin.attempt;
-  holder_.origin = peer.origin;
-  --holder_.origin.opening;
-  own_.peer_origin = holder_.origin;
+  holder_ = peer.origin;
+  holder_.attempt = std::max(holder_.attempt, highest);
+  --holder_.opening;
+  own_.peer_origin = holder_;
 }
 
 void Fence::confirm_holder() {
-  if (!std::exchange(is_holder_confirmed_, true)) own_.peer_origin.opening = ++holder_.origin.opening;
+  if (!std::exchange(is_holder_confirmed_, true)) own_.peer_origin.opening = ++holder_.opening;
 }
 
-bool Fence::is_foreign(const Credentials& peer) const {
-  return are_strangers(own_, peer) || is_later_attempt(peer, own_);
-}
+bool Fence::is_foreign(const Credentials& peer) const { return has_void_epoch(peer, own_); }
 
 void Fence::adopt_epoch(uint64_t epoch) {
   own_.epoch = std::max(own_.epoch, epoch);

@@ -21,8 +21,8 @@ class Fence {
     superseded,  // A later incarnation of this end has been admitted.
   };
 
-  /// Only a durable sender passes its `disk`, by whose time it waits out leases.
-  Fence(const Credentials& own, const SavedHolder& holder, const Clock& clock, const Disk* disk);
+  /// Only a durable sender `grants_leases`.
+  Fence(const Credentials& own, const SavedHolder& holder, const Clock& clock, bool grants_leases);
 
   const Credentials& credentials() const { return own_; }
   SavedHolder holder() const;
@@ -37,7 +37,7 @@ class Fence {
   Verdict admit(const Credentials& peer, uint64_t floor);
   /// The admitted peer has saved its own state, so any process that follows it in its folder has a higher opening.
   void confirm_holder();
-  /// Whether the two ends' epochs say nothing of each other, since they may be from different histories.
+  /// Whether the peer's epoch says nothing against it, so that it gets a new one.
   bool is_foreign(const Credentials& peer) const;
 
   /// At a sender: whether the admitted receiver must be sent nothing yet, since its predecessor's lease may still run.
@@ -58,9 +58,9 @@ class Fence {
   void make_holder(const Credentials& peer);
 
   const Clock& clock_;
-  const Disk* const disk_;
+  const bool grants_leases_;
   Credentials own_;
-  SavedHolder holder_;
+  EndOrigin holder_;
   bool is_holder_confirmed_ = true;
   bool is_holder_discharged_ = false;
   Time lease_expires_ = Time::min();  // This is measured by Clock::awake().

@@ -17,10 +17,10 @@ inline constexpr Duration kSuccessorsWait = kLease + std::chrono::milliseconds(2
 class Lease {
  public:
   /// `disk` is null for an ephemeral stream, which can have no successor.
-  explicit Lease(const Disk* disk) : disk_(disk), opened_(disk != nullptr ? disk->uptime().time : Duration{}) {}
+  explicit Lease(const Disk* disk) : disk_(disk), opened_(disk != nullptr ? disk->uptime() : Duration{}) {}
 
   /// The time since the opening. Unlike the core's time, this is read afresh, and goes on while the host is suspended.
-  Duration stamp() const { return disk_ != nullptr ? disk_->uptime().time - opened_ : Duration{}; }
+  Duration stamp() const { return disk_ != nullptr ? disk_->uptime() - opened_ : Duration{}; }
   bool holds() const { return disk_ == nullptr || stamp() < ends_; }
   /// Whether a renewal is worth asking a disk.
   bool would_gain_by(Duration echoed) const { return echoed + kLease * 3 / 4 > ends_; }

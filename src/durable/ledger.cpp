@@ -12,6 +12,7 @@ Ledger::Ledger(Disk* disk, std::string_view stream, std::string_view role, const
 void Ledger::save(const Cursor& place, bool finished, const Fence& fence) {
   assert(!finished || place.ended);
   const Credentials& own = fence.credentials();
+  has_unsaved_forgetting_ = false;
   CursorFile::save({.cursor = place,
                     .highest_epoch = own.highest_epoch,
                     .peer_epoch = own.peer_epoch,
@@ -28,9 +29,17 @@ void Ledger::save(const Cursor& place, bool finished, const Fence& fence) {
                     .openings = own.origin.opening});
 }
 
+void Ledger::save_holder(const Fence& fence) {
+  if (has_unsaved_forgetting_) return;
+  SavedState state = wanted();
+  state.holder = fence.holder();
+  CursorFile::save(state);
+}
+
 void Ledger::forget_digests() {
   former_bytes_ = bytes_ever_saved();
   forget_places();
+  has_unsaved_forgetting_ = true;
 }
 
 void Ledger::move_to(const Cursor& place, uint64_t its_crc_bytes) {

@@ -29,6 +29,8 @@ class Ledger : private CursorFile {
   uint64_t bytes_ever_saved() const { return std::max(wanted().cursor.bytes, former_bytes_); }
 
   void save(const Cursor& place, bool finished, const Fence& fence);
+  /// Saves what the fence knows of the holder, if it can leave the rest of the file as it is.
+  void save_holder(const Fence& fence);
   /// Keeps only the count of bytes, to detect a loss. The file keeps its cursor until the next save().
   void forget_digests();
   /// Prepares a save of the receiver's place, although nothing links it to this end's bytes.
@@ -43,6 +45,7 @@ class Ledger : private CursorFile {
 
  private:
   uint64_t former_bytes_ = saved().former_bytes;
+  bool has_unsaved_forgetting_ = false;
 };
 
 }  // namespace taketurns

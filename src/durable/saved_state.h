@@ -1,6 +1,5 @@
 #pragma once
 
-#include "platform/platform.h"
 #include "wire/stream_frames.h"
 
 namespace taketurns {
@@ -15,9 +14,10 @@ struct KnownPeer {
 
 /// What an end saves of the last incarnation of its peer that it admitted.
 struct SavedHolder {
-  EndOrigin origin;            // Its `opening` is one less until it is known to have saved its own state.
+  /// Its `opening` is one less until it is known to have saved its own state. The `attempt` is the highest so far.
+  EndOrigin origin;
   bool awaits_expiry = false;  // The lease of an earlier holder may still run.
-  Uptime wait_began;
+  Duration waited{};           // So much of the wait for that has passed.
 
   bool operator==(const SavedHolder&) const = default;
 };
@@ -43,13 +43,13 @@ struct SavedState {
   bool is_possible() const { return highest_epoch < kMaxCount && peer_epoch < kMaxCount; }
   bool operator==(const SavedState&) const = default;
   static void fields(auto& self, auto& codec) {
-    auto& [origin, awaits_expiry, wait_began] = self.holder;
+    auto& [origin, awaits_expiry, waited] = self.holder;
     uint64_t unused = 0;  // Release 0.5 kept ages and addresses in these places.
     codec(self.cursor, self.highest_epoch, self.peer_epoch, self.finished, self.identity, self.peer.identity,
-          self.peer.dialled, self.is_in_doubt, unused, origin.lock, awaits_expiry, wait_began.boot, wait_began.time,
-          unused, unused, unused, unused, unused, unused, unused, unused, self.former_bytes, self.crc_bytes,
-          self.issuer, unused, unused, unused, self.lent_digest);
-    codec(self.source_version, self.openings, origin.folder, origin.opening, origin.attempt);
+          self.peer.dialled, self.is_in_doubt, unused, origin.lock, awaits_expiry, unused, unused, unused, unused,
+          unused, unused, unused, unused, unused, unused, self.former_bytes, self.crc_bytes, self.issuer, unused,
+          unused, unused, self.lent_digest);
+    codec(self.source_version, self.openings, origin.folder, origin.opening, origin.attempt, waited);
     codec.require(self.is_possible());
   }
 };

@@ -4,7 +4,7 @@
 
 namespace taketurns {
 
-/// Names the host's present boot, as Uptime::boot does. If /proc does not show it, the name is one that no other
+/// Names the host's present boot. If /proc does not show it, the name is one that no other
 /// process has.
 uint64_t read_boot();
 Duration time_since_boot();

@@ -147,18 +147,6 @@ class Crypto {
   virtual std::optional<EphemeralKey> make_ephemeral_key() { return std::nullopt; }
 };
 
-/// The time since a host's boot. It outlasts a process, and unlike the wall clock it cannot be set.
-struct Uptime {
-  uint64_t boot = 0;  // This names the boot. It is never zero in a reading.
-  Duration time{};
-
-  /// Empty if the two are not of one boot.
-  std::optional<Duration> since(const Uptime& earlier) const {
-    return boot == earlier.boot && time >= earlier.time ? std::optional(time - earlier.time) : std::nullopt;
-  }
-  bool operator==(const Uptime&) const = default;
-};
-
 /// Folders that several hosts share, each of which counts the attempts of one end of a stream. The reports are called
 /// as those of Disk::write() are.
 class SharedFolders {
@@ -197,8 +185,8 @@ class Disk {
   /// Names the folder itself, and is not zero. It outlasts a reboot. A copy has another name, unless it is a clone of
   /// the whole disk.
   virtual uint64_t folder() const = 0;
-  /// This goes on while the host is suspended, which the core's clock does not.
-  virtual Uptime uptime() const = 0;
+  /// The time since the host's boot. It goes on while the host is suspended, which the core's clock does not.
+  virtual Duration uptime() const = 0;
   virtual SharedFolders& shared_folders() = 0;
 };
 

@@ -26,7 +26,7 @@ class TimedDisk final : public Disk {
 
   uint64_t lock() const override { return disk_->lock(); }
   uint64_t folder() const override { return disk_->folder(); }
-  Uptime uptime() const override { return disk_->uptime(); }
+  Duration uptime() const override { return disk_->uptime(); }
   SharedFolders& shared_folders() override { return disk_->shared_folders(); }
 
   /// How long a write has waited without the disk completing the oldest one. `began` is measured by Clock::awake().

@@ -125,6 +125,8 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   void rebind();
   bool is_at_a_standby() const;
   bool admit(const Answer& answer);
+  /// Notes the epoch that the frame names.
+  bool is_superseded_by(const Detached& detached);
   void on_detached_when_over(const Detached& detached);
   void fail_at_new_peer(const Cursor& committed);
   void fail_as_reported();

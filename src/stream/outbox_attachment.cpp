@@ -89,6 +89,7 @@ void Outbox::on_frame(const Status& status) {
     return;
   }
   if (has_answer()) echo_.on_stamp(status.stamp);
+  if (has_answer() && ledger_.wanted().holder.awaits_expiry) save_holder();
   const Waiting receiver = status.waiting.read();
   if (status.credit.messages_below == 0) {
     if (has_answer()) {
@@ -159,18 +160,21 @@ void Outbox::on_frame(const Detached& detached) {
   }
   was_refused_ |= !has_answer();
   const bool news = has_answer() || detached.sender_epoch > fence_.credentials().highest_epoch;
-  // An ephemeral sender is not fenced, because the receiver decides which sender it accepts.
-  if (fence_.observe_epoch(detached.sender_epoch) && durable_ && detached.cause != Cause::foreign) {
-    return fail_as_superseded();
-  }
+  if (is_superseded_by(detached)) return fail_as_superseded();
   rebind();
   if (news) request_soon();
 }
 
+// An ephemeral sender is not fenced, because the receiver decides which sender it accepts. A receiver that lets go of a
+// sender before its Answer may name the epoch that it has just issued to that very sender.
+bool Outbox::is_superseded_by(const Detached& detached) {
+  const bool is_verdict = has_answer() || detached.cause == Detached::Cause::not_now;
+  return fence_.observe_epoch(detached.sender_epoch) && durable_ && is_verdict;
+}
+
 void Outbox::on_detached_when_over(const Detached& detached) {
   using Cause = Detached::Cause;
-  const bool is_superseded =
-      durable_ && fence_.observe_epoch(detached.sender_epoch) && detached.cause != Cause::foreign;
+  const bool is_superseded = is_superseded_by(detached);
   // A durable receiver that has closed or failed may be opened again, and would then wait for the end's confirmation.
   const bool is_gone =
       (has_answer() || detached.cause == Cause::failed) && (state_ == StreamState::failed || !durable_);

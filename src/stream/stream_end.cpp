@@ -68,7 +68,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
           guard_ ? guard_.get() : disk_for(context, name_, options), name_, role, options.resume_from,
           [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
       fence_(new_incarnation(context, ledger_.saved(), options), ledger_.saved().holder, context.clock,
-             durable_ && role == "sender" ? &context.disk : nullptr),
+             durable_ && role == "sender"),
       peer_role_(role == "sender" ? "receiver" : "sender"),
       watchdog_(context.clock, [this] { watch(); }),
       has_callback_(options.on_change != nullptr),
@@ -179,6 +179,16 @@ void StreamEnd::refuse(std::string_view cause) const {
 void StreamEnd::save(const Cursor& place, bool finished) {
   const bool was_writing = ledger_.is_writing();
   ledger_.save(place, finished, fence_);
+  time_write(was_writing);
+}
+
+void StreamEnd::save_holder() {
+  const bool was_writing = ledger_.is_writing();
+  ledger_.save_holder(fence_);
+  time_write(was_writing);
+}
+
+void StreamEnd::time_write(bool was_writing) {
   if (was_writing || !ledger_.is_writing()) return;
   write_began_ = context_.clock.awake();
   watch_wait();

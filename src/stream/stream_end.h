@@ -126,6 +126,7 @@ class StreamEnd : private SessionWatch::Member {
   [[noreturn]] void refuse(std::string_view cause) const;
   /// Saves the cursor together with the fence's epochs, and the rest of a SavedState.
   void save(const Cursor& place, bool finished = false);
+  void save_holder();
 
   Context& context_;
   const std::string name_;
@@ -145,6 +146,7 @@ class StreamEnd : private SessionWatch::Member {
   std::optional<Error> refusal_;  // Why a peer was rejected during the current silence.
 
  private:
+  void time_write(bool was_writing);
   void on_written(const std::optional<Error>& error);
   void enter(StreamState state);
   void record_change(StreamState earlier) const;

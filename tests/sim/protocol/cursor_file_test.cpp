@@ -101,7 +101,7 @@ TEST_F(CursorFileTest, HasRoomForTheStateOfALongLife) {
                          .peer_epoch = 1 << 27,
                          .identity = kRandom,
                          .peer = {kRandom, kRandom},
-                         .holder = {{kRandom, kRandom, kRandom, UINT32_MAX}, true, {kRandom, kForever}},
+                         .holder = {{kRandom, kRandom, kRandom, UINT32_MAX}, true, kForever},
                          .former_bytes = kBytes,
                          .openings = kRandom};
   save(state);

@@ -64,6 +64,17 @@ TEST_F(SuccessorsWait, GoesOnAndEndsThoughTheSenderKeepsRestarting) {
   EXPECT_THAT(2800ms + deliver_more(), is_one_wait());
 }
 
+TEST_F(SuccessorsWait, IsNotCutShortByAJumpOfTheSendersClock) {
+  for (const bool restarts : {false, true}) {
+    start_afresh(at_attempt(0, 0));
+    replace_the_receiver();
+    bed.run_for(700ms);
+    a.host.jump_clock(1h);
+    if (restarts) a.restart(), open_on(a, at_attempt(0, 1));
+    EXPECT_THAT(700ms + deliver_more(), is_one_wait()) << restarts;
+  }
+}
+
 TEST_F(SuccessorsWait, IsNotRepeatedAfterAPlainRestart) {
   start_afresh(kSeekable);
   restart_after(Mishap::reboot, b);

@@ -53,6 +53,23 @@ TEST_F(Succession, OwnFolderNeedsNoHigherAttemptInAJobThatCountsAfresh) {
   deliver_more();
 }
 
+TEST_F(Succession, ElderStaysOutOfAJobThatCountsAfresh) {
+  for (Machine* machine : {&a, &b}) open_on(*machine, at_attempt(1, 1));
+  deliver_more();
+  const SendStream& elder = *sender;
+  a.host.pause();
+  for (const uint32_t count : {2, 0}) {
+    for (Machine* machine : {&other, &b}) machine->restart();
+    open_on(b, at_attempt(count, count));
+    sender = &other.open_sender(b, at_attempt(count, count));
+    deliver_more();
+  }
+  a.host.resume();
+  bed.run_for(1s);
+  EXPECT_EQ(failure_of(elder), ErrorCode::fenced);
+  deliver_more();
+}
+
 TEST_F(Succession, NoPauseOrJumpOfAClockFencesAnEndThatHasNoSuccessor) {
   for (Machine* frozen : {&a, &b}) {
     Machine& peer = frozen == &a ? b : a;
@@ -336,6 +353,26 @@ TEST_F(Succession, HigherAttemptIsNotFencedByAnEpochOfAnotherHistory) {
   replace_disk(b, late);
   open_on(b, at_attempt(0, 1));
   deliver_more();
+}
+
+TEST_F(Succession, SenderIsNotFencedByItsOwnNewEpochThatItNeverHeardOf) {
+  for (Duration delay{}; delay < 400ms; delay += 1ms) {
+    start_afresh(at_attempt(0, 0));
+    const sim::SimulatedDisk::Files early = b.host.disk().files();
+    for (int run = 0; run < 3; ++run) a.restart(), open_on(a, at_attempt(0, 0)), bed.run_for(50ms);
+    const sim::SimulatedDisk::Files late = b.host.disk().files();
+    replace_disk(b, early);
+    open_on(b, at_attempt(0, 0));
+    replace_disk(a, {});
+    open_on(a, at_attempt(1, 0));
+    deliver_more();
+    replace_disk(b, late);
+    open_on(b, at_attempt(0, 1));
+    bed.run_for(delay);
+    b.restart();
+    open_on(b, at_attempt(0, 1));
+    deliver_more();
+  }
 }
 
 TEST_F(Succession, ReceiverUnderAnotherAddressNeedsNoStatement) {
