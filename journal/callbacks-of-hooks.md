@@ -96,6 +96,9 @@ raises. The study found that all nine such cases of the tests fail on Gloo too. 
 
 `test_shipped_hooks.py` compares 16 settings of PyTorch's hooks with Gloo, bit for bit and under random delays. The quantization hooks need their gathers stacked for that, on both backends, and `batched_powerSGD_hook` fails its own assertion on both.
 
+A step of eight tiny buckets on one rank took 1.73 to 2.37 ms of CPU time with fp16, against 1.51 to 2.03 ms in release 0.5, and 5.2 to 6.7 ms with PowerSGD, against 4.8 to 6.4 ms.
+Those are three alternating runs on a busy core, and include the other changes since that release. It is 20 to 85 µs for each bucket.
+
 The plan was to save 270 lines. The clocks were 214, but closing the first call's window, rule 3 and the claims took more than that.
 
 ### Random hooks

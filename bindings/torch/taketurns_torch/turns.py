@@ -150,11 +150,10 @@ def waiting_for_the_group() -> Iterator[None]:
 
 def before_a_collective(name: str) -> None:
     """In a group of this backend. No order can mix up data there, since those collectives have labels."""
-    group = extension.load().group_named(name)
     if turn := _this_thread.turn:
-        stop(name, unless=functools.partial(_unfinished[turn]._is_owner, group, turn))
-    elif _this_thread.sequences:
-        _owners[group.name()] = None
+        stop(name, unless=functools.partial(_unfinished[turn]._is_owner, extension.load().group_named(name), turn))
+    elif _this_thread.sequences and any(list(_owners.values())):
+        _owners[extension.load().group_named(name).name()] = None
 
 
 def stop(group: str, unless: Callable[[], bool] = lambda: False) -> None:

@@ -635,6 +635,28 @@ def test_two_models_callbacks_may_share_a_group_that_nothing_else_uses():
     ranks.run(train_two_models_with_one_side_group, 2)
 
 
+def take_the_callbacks_group_in_the_hook():
+    """From step 2 on, the hook sums there too. Rank 0's is slow, and so are rank 1's callbacks."""
+    rank, side = start(), dist.new_group()
+
+    def hook(_, bucket):
+        if step > 1:
+            time.sleep(0.05 * (1 - rank))
+            dist.all_reduce(torch.ones(3), group=side)
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        future.then(lambda _: time.sleep(0.1 * rank))
+        return future.then(clipping(side))
+
+    model = model_with(hook)
+    for step in range(4):  # noqa: B007
+        backward(model)
+        check_gradients(model)
+
+
+def test_callbacks_stop_again_once_the_hook_has_used_their_group():
+    ranks.run(take_the_callbacks_group_in_the_hook, 2)
+
+
 def raise_between_buckets():
     start()
     has_run = threading.Event()
