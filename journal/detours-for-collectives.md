@@ -33,6 +33,7 @@ A collective stays in its copy until it ends. Bringing it back after each handle
 | One program | Its twin | What happens |
 | --- | --- | --- |
 | A thread waits for the work, and the handler reads the tensor. | The handler joins that thread. | The thread's wait brings the result in. Holding it back would hang the twin for good. |
+| A callback has run for 5 s and still writes the tensor. | It waits for a lock that the interrupted thread holds. | The handler runs. |
 | The handler reads the tensor, and a callback is attached. | The handler waits for an `Event` that the callback sets. | The callback is put off. The twin must wait for the future. |
 | The handler reads, makes a barrier, and reads again. | It makes the barrier to complete earlier sums. | The result stays out. A handler that swaps weights around its barrier would otherwise [undo the sum](bugs/handler-with-a-barrier-undoes-a-sum.md). |
 

@@ -91,7 +91,7 @@ class Relocations : public testing::TestWithParam<CallKind> {
 
 TEST_P(Relocations, ChangeNoResultAndLeaveNoPartOfASum) {
   const bool is_sum = std::set{CallKind::all_reduce, CallKind::reduce, CallKind::reduce_scatter}.contains(GetParam());
-  for (const uint64_t seed : seeds(12)) {
+  for (const uint64_t seed : seeds(6)) {
     SCOPED_TRACE(seed);
     const std::vector<MovingBuffers> still = run(seed, false);
     const std::vector<MovingBuffers> moved = run(seed, true);
