@@ -108,12 +108,20 @@ def test_every_collective_leaves_its_tensors_alone_during_a_handler(size, is_con
 
 
 def wait_for_the_handler():
-    rank, weights = start(), torch.ones(1000)
-    if rank == 1:
+    weights, seen = torch.ones(1000), []
+
+    def save(*_):
+        seen.append(weights[0].item())
+        let_the_late_rank_come("")
+        seen.append(weights[-1].item())
+
+    signal.signal(signal.SIGUSR1, save)  # Before the backend has loaded.
+    if start() == 1:
         return come_late("", lambda: dist.all_reduce(weights))
+    assert signal.getsignal(signal.SIGUSR1) is save
     work = dist.all_reduce(weights, async_op=True)
-    assert handle(lambda: (weights[0].item(), let_the_late_rank_come(""), weights[-1].item())) == (1, None, 1)
-    assert work.wait() and weights.min() == 2
+    signal.raise_signal(signal.SIGUSR1)
+    assert seen == [1, 1] and work.wait() and weights.min() == 2
 
 
 def test_a_stalled_sum_leaves_its_tensor_alone_during_a_handler():
