@@ -28,11 +28,12 @@ An attempt shows the order, and not whose attempt it is. After a whole job has r
 | Design | Histories | A successor delivered | The elder then delivered |
 | --- | --- | --- | --- |
 | Release 0.5 with no statement, on four kinds of folder | 71,232 | 54,173 | 647 |
-| **No statement** | 86,464 | 52,044 | 5,190, all in the last two pairs below |
-| **A launcher's attempts** | 86,464 | 77,776 | 0 |
-| **A shared folder** | 86,464 | 77,776 | 0 |
+| **No statement** | 86,464 | 52,048 | 5,190, all in the last two pairs below |
+| **A launcher's attempts** | 86,464 | 77,824 | 0 |
+| **A shared folder,** with two openings | 21,504 | 16,624 | 0 |
 
-With attempts the search also requires that the last two processes deliver in the end, whatever was lost.
+With attempts the search also requires that the last two processes deliver in the end, whatever was lost. An earlier version also passed all 86,464 with a shared folder.
+We took out ten of the rules, one at a time. Tests failed for nine, and the tenth has since got one.
 
 **Requiring a statement of every program** would make the second row impossible to write. We did not, since the statement that a plain program would add is `accepts_new_peer`, which is weaker than the default:
 it lets any new process in. A history in which every process restarts on its own folder has no live predecessor, so there the default is exact.

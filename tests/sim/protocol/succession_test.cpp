@@ -115,6 +115,14 @@ TEST_F(Succession, SenderOnAnotherFolderIsToldWhatToAddAndDisturbsNobody) {
   }
 }
 
+TEST_F(Succession, SenderWhoseOwnFolderWasEmptiedIsRefused) {
+  start_afresh(kSeekable);
+  wipe(a);
+  open_on(a, kSeekable);
+  bed.run_for(100ms);
+  EXPECT_EQ(failure_of(*sender), ErrorCode::fenced);
+}
+
 TEST_F(Succession, CopyIsRefusedThoughItHasTheRemovedFoldersInode) {
   start_afresh(kSeekable);
   a.host.disk().renew_folder_in_place();
