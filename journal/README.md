@@ -28,7 +28,8 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | --- | --- | --- |
 | [00-why-turns-emerge](00-why-turns-emerge.md) | Give a burst more weight as it progresses, so that any offset between jobs grows. | Stands |
 | [small-law](small-law.md) | Set the rate to a bid divided by a power of the queue, and give each job a budget of weight. | Stands |
-| [law-between-machines](law-between-machines.md) | Whether the next law takes turns between real machines, and where the time goes. | Open |
+| [one-law](one-law.md) | Replace that law and its estimators with one loop, one curve, and a level that follows the noise. | A patch |
+| [law-between-machines](law-between-machines.md) | Whether that law takes turns between real machines, and where the time goes. | Measured |
 | [merged-price-law](merged-price-law.md) | Use one curve for all rates, learn the buffer, and wrap the law in its guard. | Stands |
 | [one-price](one-price.md) | What each flow estimated by itself set its share, at true rates and in long bursts. | Stands |
 | [late-floor](late-floor.md) | Why the price law misses its targets, and a patch for long bursts, crowds and overload. | Partly merged |

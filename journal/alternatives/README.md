@@ -25,6 +25,7 @@ The other entries:
 | `planted_faults.py` | 9c0d8e2 | A script that edits the core | [The fault search](../fault-search.md) |
 | `fitted-level.patch` | 3b810364 | A listing | [The price law](../merged-price-law.md) |
 | `fluid/` | 438cbf8 | A program | [The fluid model](../urgency-in-the-fluid-model.md) |
+| `fluid/floor_shapes.cpp` | None | A model | [One law](../one-law.md) |
 | `fitted-law/` | 20deb52 | Release 0.1's `src/control` | [The small law](../small-law.md) |
 | `guard_by_experience.cpp` | 83409e6 | A listing | [Beside CUBIC](../beside-cubic.md) |
 | `guard_by_ledger.cpp` | 8b72453 | A listing | [Beside CUBIC](../beside-cubic.md) |
