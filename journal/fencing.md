@@ -79,7 +79,10 @@ The second is closed by default for any sender that has attached once.
 | **A wrong answer, found by a tester.** A job was submitted again on its own folders, and its launcher counted from zero. A frozen elder then had the higher attempt, and took over. | A state keeps the highest attempt that it has admitted. |
 | The search itself compared a host's clock with true time, and so put every stale delivery in one excused class. We saw it since the other class was empty. | It uses true time. |
 
-Ages remain in one place. An ephemeral receiver ignores a sender that was opened before its present one attached, in place of reporting a restart. That can only delay a failure.
+Ages remain in one place. An ephemeral receiver ignores a sender that seems older than its present one, in place of reporting a restart. That can only delay a failure.
+
+After these fixes, 268,000 fresh seeds of the fault search gave no wrong answer, and two needless timeouts. In one, an ephemeral sender was opened 5 µs after a predecessor that lived on, so it seemed the older and was ignored.
+In the other, no Hello was answered while one path stayed dead. That has nothing to do with fencing, and we did not trace it further.
 
 ## Costs
 
