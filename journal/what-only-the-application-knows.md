@@ -28,6 +28,18 @@ What was tried for the version:
 - **Believed when neither end has a record.** A changed source would then pass under its own honest version. It is refused, and the bytes must be shown. A digest that continues a CRC of
   release 0.2 cannot be shown, so `checks_source` is now in C and Python too.
 
+A later check found three more ways to a mixed source, each on real processes. The first two had been listed here as pairs that look alike. But their healthy twins can be refused
+with an error that names a statement, so the library was guessing.
+
+| The guess | The wrong answer | Now | What that costs |
+| --- | --- | --- | --- |
+| A stream's first version is believed. | The source had changed since an unversioned run, such as any of release 0.5, and the program gave its true version (`first-version-vouches-for-a-changed-source`). | The bytes must be shown, as if both records were lost. | One run with `checks_source` at an upgrade |
+| One digest counts for all senders of the same bytes. | Two files began alike and one changed (`one-digest-vouches-for-two-sources`). | Those senders pass together, once there has been a digest for each. | A program that sends one source to many receivers, and checks it once or on a thread for each, must add `checks_source`. |
+| An equal version at the receiver vouches for all that it holds. | All streams of a run had its ID, and a sender met another worker's receiver (`version-vouches-for-another-workers-bytes`). | For a seek, it counts only if that receiver has the sender's saved cursor. | A seekable sender whose state is over 8,192 commits old must show its source. |
+
+Our first fix asked the same of a sender that does not seek. One seed in 40,000 then failed a healthy one, which was killed while it repeated old messages. Its own digest links it to the receiver's anyway.
+Letting each digest pass the next sender that goes on would refuse no threads, but that sender may be the changed one. Matching digests to senders by their thread would be another guess.
+
 The fault search now leaves changed sources to the transport. With the check of digests taken out, 7 of its first 1,000 seeds break a promise, and 4 without the comparison of versions.
 
 ## History that both ends have lost
@@ -48,10 +60,9 @@ A file's inode and change time would show a restore by `cp`, but neither of thes
 | One history | Its twin, with the same files, packets and calls |
 | --- | --- |
 | A whole job is restored from a checkpoint, with its effects and its cursor. | The job runs on from that checkpoint for the first time. |
-| A source changes under the same `source_version`, before its first one, or after it has been read. | The source stays as it was. The library is given no byte of that part again. |
-| Two senders of one endpoint had carried the same bytes. One's source has changed, and the program digests both but compares neither. | Both send the unchanged source, and the program also digests something else. |
+| A source changes under the same `source_version`, or after its bytes were passed to `extend_digest`, or under `checks_source`. For a stream from before release 0.3, which no digest can show, that includes the time before its first version. | The source stays as it was. The library is given no byte of that part again. |
 
-Both twins must deliver. In the first pair a message comes again only if its effect was lost too, which the fault search now asserts at each message.
+Both twins must deliver, since they have stated all that they can. In the first pair a message comes again only if its effect was lost too, which the fault search now asserts at each message.
 
 ## Why the histories stay
 

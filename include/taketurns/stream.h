@@ -162,7 +162,8 @@ struct StreamOptions {
   std::string receiver_name;
   /// Lets a durable sender resume or seek without reading the earlier part of its source. Give any text that changes
   /// whenever that part may have, such as a run's ID. Both ends save the stream's first, and a later sender with
-  /// another or none fails with Error(diverged). See SendStream::send().
+  /// another or none fails with Error(diverged). To add one to a stream that has begun, show the source as well, or set
+  /// `checks_source`, until a message has been acknowledged. See SendStream::send().
   std::string source_version;
   /// Lets a durable receiver do without `resume_from`. It then gets a message again if it crashes before the commit,
   /// and even an acknowledged one if both ends' state folders are restored or lost.
@@ -237,7 +238,8 @@ class SendStream : public Stream {
   ///
   /// A sender that resumes or seeks past the stream's first byte must show that its source still has the earlier ones.
   /// Either it has a `source_version`, or it passes those bytes in order to its endpoint's extend_digest(), after the
-  /// opening or the request. Until then send(), finish() and seek() throw Error(invalid_argument).
+  /// opening or the request, and once for each open sender that awaits the same bytes. Until then send(), finish() and
+  /// seek() throw Error(invalid_argument).
   virtual void send(Payload message) = 0;
   /// Queues the stream's end, unless that is queued already.
   virtual void finish() = 0;

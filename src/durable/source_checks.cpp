@@ -1,20 +1,37 @@
 #include "durable/source_checks.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace taketurns {
+
+auto SourceChecks::unpassed(const Awaited::key_type& bytes) {
+  const auto [first, end] = awaited_.equal_range(bytes);
+  return std::ranges::subrange(first, end) | std::views::values |
+         std::views::filter([](Stage stage) { return stage != Stage::passed; });
+}
 
 SourceChecks::Check::Check(SourceChecks& all, const Cursor& place) : all_(all) {
   const std::lock_guard lock(all.mutex_);
-  entry_ = all.awaited_.emplace(std::pair(place.digest, place.bytes), place.bytes == 0);
+  entry_ =
+      all.awaited_.emplace(std::pair(place.digest, place.bytes), place.bytes == 0 ? Stage::passed : Stage::waiting);
 }
 
 SourceChecks::Check::~Check() {
   const std::lock_guard lock(all_.mutex_);
+  // Any digest that was counted may have been of this source.
+  if (entry_->second != Stage::passed) std::ranges::fill(all_.unpassed(entry_->first), Stage::waiting);
   all_.awaited_.erase(entry_);
 }
 
 bool SourceChecks::Check::has_passed() const {
   const std::lock_guard lock(all_.mutex_);
-  return entry_->second;
+  return entry_->second == Stage::passed;
+}
+
+size_t SourceChecks::Check::waiting() const {
+  const std::lock_guard lock(all_.mutex_);
+  return std::ranges::distance(all_.unpassed(entry_->first));
 }
 
 void SourceChecks::on_digested(uint64_t before, uint64_t length, uint64_t after) {
@@ -28,7 +45,12 @@ void SourceChecks::on_digested(uint64_t before, uint64_t length, uint64_t after)
   }
   if (lengths_.size() == kMaxRuns) lengths_.clear();
   lengths_.emplace(after, length);
-  for (auto [entry, end] = awaited_.equal_range({after, length}); entry != end; ++entry) entry->second = true;
+  auto stages = unpassed({after, length});
+  if (std::ranges::count(stages, Stage::waiting) > 1) {
+    *std::ranges::find(stages, Stage::waiting) = Stage::counted;
+  } else {
+    std::ranges::fill(stages, Stage::passed);
+  }
 }
 
 }  // namespace taketurns

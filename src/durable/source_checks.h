@@ -10,9 +10,11 @@
 namespace taketurns {
 
 /// Follows the digests that an application has its endpoint compute. One that has run from zero to a cursor's digest
-/// shows that the application has just read the bytes before that cursor. Any thread may use it.
+/// shows that the application has just read the bytes before that cursor. It does not say from whose source, so senders
+/// that wait for the same bytes pass together, once there has been a digest for each. Any thread may use it.
 class SourceChecks {
-  using Awaited = std::multimap<std::pair<uint64_t, uint64_t>, bool>;  // Whether each digest and length has come.
+  enum class Stage : uint8_t { waiting, counted, passed };
+  using Awaited = std::multimap<std::pair<uint64_t, uint64_t>, Stage>;  // By digest and length.
 
  public:
   /// A sender's wait for the bytes before one place. Only digests that end after it has begun count.
@@ -24,6 +26,8 @@ class SourceChecks {
 
     uint64_t bytes() const { return entry_->first.second; }
     bool has_passed() const;
+    /// How many checks wait for these bytes, this one included.
+    size_t waiting() const;
 
    private:
     SourceChecks& all_;
@@ -34,6 +38,8 @@ class SourceChecks {
   void on_digested(uint64_t before, uint64_t length, uint64_t after);
 
  private:
+  auto unpassed(const Awaited::key_type& bytes);
+
   const uint64_t forks_ = forks_so_far;
   std::mutex mutex_;
   Awaited awaited_;

@@ -156,6 +156,7 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   static uint64_t checksum_of_version(std::string_view version);
   void check_source_before(const Cursor& place);
   bool has_shown_source() const { return !source_check_ || source_check_->has_passed(); }
+  bool is_version_on_record() const;
   /// Why the stream must fail once the application goes on. It is empty if there is no such cause.
   std::string_view objection_to_version() const;
   bool is_source_known() const;

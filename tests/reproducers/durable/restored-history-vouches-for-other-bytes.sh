@@ -23,7 +23,7 @@ if not CONTROL:
     wipe("s")
     shutil.move("backup", "s")
 one = Worker(A, "s")
-sender = one.sender(B, resume_from=cursor, timeout=3, **DURABLE)
+sender = one.sender(B, resume_from=cursor, timeout=3, checks_source=1, **DURABLE)
 require(sender.send(data=b"new", times=2) and sender.flush())
 one.kill()
 sender = Worker(A, "s").sender(B, resume_from=START, timeout=3, **DURABLE)

@@ -31,11 +31,13 @@ struct Counts {
   int repeats_acknowledged = 0;
   int delivered_after_a_crc = 0;
   int diverged = 0;
+  int fenced = 0;  // Such a round compares nothing.
 };
 
 class MixedBackups : TwoMachines {
  public:
   MixedBackups(uint64_t seed, Counts& counts) : random_(seed), counts_(counts) {
+    accept_new_peers();
     for (uint64_t old_runs = random_.below(3); old_runs > 0; --old_runs) add_a_run_with_a_crc();
   }
 
@@ -67,6 +69,7 @@ class MixedBackups : TwoMachines {
     counts_.repeats_acknowledged += first_queued_ < acknowledged && acknowledged < held_before;
     counts_.delivered_after_a_crc += acknowledged > held_before && receiver_->peer_details().crc_bytes > 0;
     counts_.diverged += failure_of(*sender_) == ErrorCode::diverged;
+    counts_.fenced += failure_of(*sender_) == ErrorCode::fenced || failure_of(*receiver_) == ErrorCode::fenced;
     checkpoints_.push_back(held_);
     keep_disks();
   }
@@ -177,6 +180,7 @@ TEST(Backups, InAnyMixAcknowledgeAndContinueOnlyWhatTheReceivingApplicationHolds
   EXPECT_GT(counts.repeats_acknowledged, 100);
   EXPECT_GT(counts.delivered_after_a_crc, 100);
   EXPECT_GT(counts.diverged, 100);
+  EXPECT_EQ(counts.fenced, 0);
 }
 
 }  // namespace

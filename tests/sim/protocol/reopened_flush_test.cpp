@@ -8,6 +8,7 @@ namespace {
 class ReopenedFlush : public testing::Test, protected TwoMachines {
  protected:
   ReopenedFlush() {
+    accept_new_peers();
     b.open_sink(kDurable);
     send_all(a.open_sender(b, kDurable));
     bed.run_for(1s);

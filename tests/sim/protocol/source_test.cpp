@@ -82,6 +82,33 @@ TEST_F(Resuming, FollowsChecksThatRunSideBySide) {
   EXPECT_TRUE(delivers_second(sender, sink));
 }
 
+TEST_F(Resuming, TakesADigestForEachSenderOfTheSameBytes) {
+  deliver_first("");
+  const auto open = [&](const char* name) {
+    return a.transport->open_sender(b.host.address(), name, {at_place(kDurable)});
+  };
+  const std::array senders{open("s"), open("t")};
+  show(first);
+  show(changed);
+  for (const auto& sender : senders)
+    EXPECT_THAT([&] { sender->send({second}); }, throws_error(ErrorCode::invalid_argument, "once for each"));
+  show(first);
+  const auto latecomer = open("u");
+  for (const auto& sender : senders) EXPECT_NO_THROW(sender->send({second}));
+  EXPECT_THAT([&] { latecomer->send({second}); }, kAsksForTheSource);
+}
+
+TEST_F(Resuming, KeepsNoDigestThatMayBeOfASenderWhichHasClosed) {
+  deliver_first("");
+  SendStream& sender = a.open_sender(b, kDurable);
+  auto other = a.transport->open_sender(b.host.address(), "t", {at_place(kDurable)});
+  show(first);
+  other = nullptr;
+  other = a.transport->open_sender(b.host.address(), "u", {at_place(kDurable)});
+  show(first);
+  EXPECT_THAT([&] { sender.send({second}); }, kAsksForTheSource);
+}
+
 TEST_F(Resuming, NeedsNothingOfASenderThatQueuesEverythingAgain) {
   deliver_first("");
   const Sink& sink = b.open_sink(kDurable);
@@ -173,11 +200,62 @@ TEST_F(Resuming, BelievesNoVersionThatBothEndsHaveForgotten) {
   EXPECT_TRUE(delivers_second(sender, sink));
 }
 
+TEST_F(Resuming, BelievesNoVersionThatIsNewToTheStream) {
+  deliver_first("");
+  a.source_version = "tuesday";
+  const Sink& sink = b.open_sink(kDurable);
+  SendStream& sender = a.open_sender(b, kDurable);
+  EXPECT_FALSE(delivers_second(sender, sink));
+  EXPECT_THAT([&] { sender.finish(); }, throws_error(ErrorCode::diverged, "`checks_source`"));
+  EXPECT_THAT(sink.messages, testing::IsEmpty());
+  a.restart();
+  b.restart();
+  a.checks_source = true;
+  EXPECT_TRUE(delivers_second(a.open_sender(b, kDurable), b.open_sink(kDurable)));
+}
+
+TEST_F(Resuming, BelievesNoVersionOfAReceiverWithOtherBytes) {
+  deliver_first("monday", kAccepting);
+  Machine& stranger = bed.add_machine();
+  Machine& its_source = bed.add_machine();
+  its_source.source_version = "monday";
+  const Sink& sink = stranger.open_sink(kAccepting);
+  SendStream& its_sender = its_source.open_sender(stranger, kAccepting);
+  for (const auto* message : {&changed, &second}) its_sender.send({*message}), bed.run_for(100ms);
+  its_source.host.kill();
+  place = sink.stream->committed();
+  SendStream& sender = a.open_sender(stranger, kAccepting);
+  await_seek_request(sender);
+  EXPECT_THAT([&] { sender.seek(place); }, throws_error(ErrorCode::diverged, "`extend_digest`"));
+}
+
+TEST_F(Resuming, BelievesTheReceiversVersionAtAPlaceWithinOneOfItsCommits) {
+  a.source_version = "monday";
+  accept_new_peers();
+  ReceiveStream& receiver = b.open_receiver({kDurable});
+  SendStream& earlier = a.open_sender(b, kDurable);
+  for (const auto* message : {&first, &second}) earlier.send({*message});
+  bed.run_for(100ms);
+  receiver.receive();
+  receiver.commit(receiver.receive().value().end);
+  bed.run_for(100ms);
+  wipe(a);
+  a.open_sender(b, kDurable).send({first});
+  bed.run_for(100ms);
+  a.restart();
+  SendStream& sender = a.open_sender(b, kDurable);
+  ASSERT_EQ(sender.queued().messages, 1);
+  sender.send({second});
+  EXPECT_NE(bed.run_until([&] { return sender.acknowledged().messages == 2; }), kForever);
+}
+
 TEST_F(Resuming, KeepsTheFirstVersionThatAStreamIsGiven) {
   deliver_first("");
   a.source_version = "monday";
   const Sink& sink = b.open_sink(kDurable);
-  a.open_sender(b, kDurable).send({second});
+  SendStream& sender = a.open_sender(b, kDurable);
+  show(first);
+  sender.send({second});
   bed.run_for(1s);
   EXPECT_EQ(sink.messages, std::vector(1, second));
   a.restart();

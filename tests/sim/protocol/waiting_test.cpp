@@ -381,6 +381,7 @@ TEST_F(FlushBeforeAnEmptyMessage, IsCheckedAgainAfterASecondRestart) {
 }
 
 TEST_F(FlushBetweenCommits, IsNotAcknowledgedIfTheReceiverHasOtherBytesThanThatHistory) {
+  accept_new_peers();
   hand_over_a_batch();
   commit();
   const sim::SimulatedDisk::Files backup = a.host.disk().files();
