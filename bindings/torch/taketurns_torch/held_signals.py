@@ -163,8 +163,19 @@ def _holding_tensors(original: Callable[[Any, int], None]) -> Callable[[Any, int
 
 def install() -> None:
     _wrap_later_handlers()
-    if threading.current_thread() is not threading.main_thread():
-        return  # No other may replace a handler.
+    if threading.current_thread() is threading.main_thread():
+        _wrap_present_handlers()
+    else:  # No other may replace a handler, so the main one does it before its next instruction.
+        ctypes.pythonapi.Py_AddPendingCall(_wrap_when_called_back, None)
+
+
+@ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.c_void_p)
+def _wrap_when_called_back(_: object) -> int:
+    _wrap_present_handlers()
+    return 0
+
+
+def _wrap_present_handlers() -> None:
     for number in _signal.valid_signals():
         if (wrapper := _wrapped(handler := _signal.getsignal(number))) is not handler:
             # signal() alone would reset the signal's flags, and a native handler such as faulthandler's.
