@@ -31,4 +31,6 @@ verdict(wrong or (ending == "no error") != bool(CONTROL), f"{wrong} of {len(coun
 dist.destroy_process_group()
 J
 local_ranks
+# The other rank may only see Gloo's connections close.
+[ "$CONTROL" ] || grep -q "races with the backward pass" verdicts || echo "bad no rank has named the race" >>verdicts
 conclude
