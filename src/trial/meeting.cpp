@@ -71,6 +71,20 @@ std::string advice_for_silence(const Options& options) {
          (options.key_advice.empty() ? "" : " " + options.key_advice);
 }
 
+GroupEndpoint open_endpoint(const Options& options) {
+  GroupEndpointOptions place = endpoint_options(options);
+  if (options.launch.rank == 0) place.listen.port = options.port;
+  place.lanes = place.shards = place.settings.paths = 1;
+  try {
+    return GroupEndpoint(place);
+  } catch (const Error& error) {
+    if (place.listen.port == 0 || error.code() != ErrorCode::system) throw;
+    throw Error(error.code(), fmt::format("{}. Give all hosts another --port. If the first already runs on this "
+                                          "machine, give this one a --rank.",
+                                          error.what()));
+  }
+}
+
 Group assemble(const GroupEndpoint& endpoint, const Options& options) {
   // The others wait a little longer than the first host, which can tell them who is absent.
   const GroupOptions place{.name = std::string(kMeetingName),
@@ -168,10 +182,7 @@ GroupEndpointOptions endpoint_options(const Options& options) {
 }
 
 Meeting meet(const Options& options) {
-  GroupEndpointOptions place = endpoint_options(options);
-  if (options.launch.rank == 0) place.listen.port = options.port;
-  place.lanes = place.shards = place.settings.paths = 1;
-  const GroupEndpoint endpoint(place);
+  const GroupEndpoint endpoint = open_endpoint(options);
   const Card own = own_card(options, endpoint);
   Meeting meeting{assemble(endpoint, options)};
   const std::vector<Card> cards = exchange_cards(meeting.group, own, options);

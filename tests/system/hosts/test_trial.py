@@ -126,6 +126,14 @@ def test_it_works_over_ipv6(world):
     assert "Every sum was right" in report_of([trial(host, *options, "--rank", rank) for rank in "01"])
 
 
+def test_two_on_one_machine_need_a_rank(world):
+    host, options = world.host(), ("--first", "127.0.0.1", "--count", "2", *QUICK)
+    first = trial(host, *options)
+    host.run("until ss -Huln sport 7411 | grep .; do sleep 0.05; done")
+    assert "give this one a --rank" in failure(trial(host, *options))
+    assert "Every sum was right" in report_of([first, trial(host, *options, "--rank", "1")])
+
+
 def test_an_absent_host_is_named(hosts):
     for process in [trial(host, *THREE, *IMPATIENT) for host in hosts[:2]]:
         assert "only 2 of 3 hosts came in time (absent: 10.0.3.2)" in failure(process)

@@ -140,6 +140,14 @@ def test_the_doctor_examines_the_console_command(program, environment, key):
     assert b'"findings"' in report.stdout, report.stderr
 
 
+def test_the_trial_plays_against_the_console_command(program, environment, key):
+    trial = f"trial --hosts 127.0.0.1,127.0.0.1 --port {free_address().split(':')[1]} --size 1MB --compute 20ms".split()
+    trial += ["--rounds", "1", "--duration", "3s"]
+    with subprocess.Popen([environment / "bin/taketurns", *trial, "--rank", "0"]):
+        report = subprocess.run([*program, *trial, "--rank", "1"], capture_output=True)
+    assert b"Every sum was right" in report.stdout, report.stderr
+
+
 def test_the_notices_go_with_the_wheel_and_the_plugin():
     with zipfile.ZipFile(newest("*.whl")) as wheel:
         notices = wheel.read("taketurns/lib/NOTICES").decode()
