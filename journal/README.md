@@ -145,6 +145,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 
 | Page | Decision | Status |
 | --- | --- | --- |
+| [trial](trial.md) | Answer whether Taketurns helps by playing periodic jobs on it and on TCP between the real hosts. | Stands |
 | [simulator](simulator.md) | Leave payloads out, use a timing wheel, and run shards in parallel. | Stands |
 | [true-scale](true-scale.md) | Move whole batches in the simulator, and play large clusters at true rates, where wide rings miss their turns. | Stands |
 | [software-switch](software-switch.md) | Compute exact packet times, and wake in coarse rounds. | Stands |

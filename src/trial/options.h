@@ -18,7 +18,7 @@ struct Terms {
   Bytes size;
   Duration compute{};
   int rounds = 0;
-  Duration duration = std::chrono::seconds(160);  ///< Of all the rounds.
+  Duration duration = std::chrono::seconds(150);  ///< Of all the rounds.
   bool plays_fair = false;
   std::vector<std::string> tcps;  ///< Congestion controls. With none, each host uses its default.
   int connections = 0;            ///< From each job to the next host, over TCP.

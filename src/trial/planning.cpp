@@ -41,7 +41,10 @@ Duration Path::useful_burst() const {
   return std::max<Duration>({std::chrono::milliseconds(80), 8 * round_trip, 3 * latency});
 }
 
-// Each job computes for as long as all their bursts take. So three fill 75% of the path, and can all run as if alone.
+Duration time_on_path(Duration burst, Duration round_trip) { return std::max(burst - 3 * round_trip, burst / 2); }
+
+// Each job computes for as long as all their bursts occupy the path. So three fill 75% of the path, and can all run as
+// if alone.
 Plan make_plan(const Terms& terms, const Path& path, const std::vector<Contender>& contenders) {
   const auto [slowest, fastest] = std::ranges::minmax(contenders, {}, &Contender::rate);
   Plan plan{.jobs = terms.jobs, .size = terms.size, .compute = terms.compute, .rounds = terms.rounds};
@@ -50,7 +53,8 @@ Plan make_plan(const Terms& terms, const Path& path, const std::vector<Contender
     return std::max(path.sent_for(plan.size) / each.rate, path.latency);
   };
   const Duration burst = burst_of(fastest);
-  if (plan.compute == Duration()) plan.compute = std::chrono::ceil<std::chrono::milliseconds>(plan.jobs * burst);
+  const Duration on_path = time_on_path(burst, path.round_trip);
+  if (plan.compute == Duration()) plan.compute = std::chrono::ceil<std::chrono::milliseconds>(plan.jobs * on_path);
   plan.alone_compute = std::min(plan.compute, burst);
 
   // In each round, each contender has a turn: a lone run and a shared one. Their last bursts come after their lengths.

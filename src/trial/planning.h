@@ -20,6 +20,9 @@ struct Path {
   Duration useful_burst() const;
 };
 
+/// For how long a lone burst occupies the path. It spends a few round trips on its start and its end.
+Duration time_on_path(Duration burst, Duration round_trip);
+
 /// Throws Error(invalid_argument) if too few of the jobs' iterations fit in the duration.
 Plan make_plan(const Terms& terms, const Path& path, const std::vector<Contender>& contenders);
 

@@ -24,7 +24,7 @@ std::string heading(const Record& record, const Scores& scores) {
   const std::vector<std::string>& hosts = record.hosts;
   const Plan& plan = record.plan;
   return fmt::format(
-      "Hosts  {}\nPath   {} from each host, and a round trip of {}\n"
+      "Hosts  {}\nPath   A lone job sends {} from each host. The round trip is {}.\n"
       "Jobs   {} that each sum {} and compute for {}. An ideal iteration takes {}.\n",
       hosts.size() <= kHostsNamed ? fmt::to_string(fmt::join(hosts, ", "))
                                   : fmt::format("{}, from {} to {}", hosts.size(), hosts.front(), hosts.back()),

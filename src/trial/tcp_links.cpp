@@ -69,9 +69,10 @@ Descriptor TcpLinks::dial(const std::string& congestion) const {
 
 bool TcpLinks::greet(const Descriptor& socket, uint64_t token) const {
   if (send(socket.get(), &token, sizeof token, MSG_NOSIGNAL) == sizeof token) return true;
-  if (errno == EAGAIN) return false;
+  const int cause = errno;
+  if (cause == EAGAIN) return false;
   throw errno_error(fmt::format("cannot connect by TCP to {}, perhaps for a firewall", to_string(next_)),
-                    ErrorCode::peer_silent);
+                    cause == ECONNRESET || cause == EPIPE ? ErrorCode::aborted : ErrorCode::peer_silent, cause);
 }
 
 std::vector<TcpLink> TcpLinks::connect(int count, const std::string& congestion) {

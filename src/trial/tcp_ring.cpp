@@ -18,7 +18,7 @@ constexpr size_t kArrivalNumbers = 64 << 10;
 size_t bytes_moved(ssize_t result, const char* failure) {
   if (result > 0) return result;
   if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
-  throw errno_error(failure, ErrorCode::peer_silent, result == 0 ? ECONNRESET : errno);
+  throw errno_error(failure, ErrorCode::aborted, result == 0 ? ECONNRESET : errno);
 }
 
 void add_numbers(const uint32_t* __restrict from, uint32_t* __restrict to, size_t count) {

@@ -66,8 +66,9 @@ void Team::watch() const {
 }
 
 Error Team::fail(const Error& own) {
-  const bool may_be_an_effect = own.code() == ErrorCode::peer_silent || own.code() == ErrorCode::aborted;
-  for (Duration waited{}; may_be_an_effect && waited < kTimeForNews; waited += kWatchInterval) {
+  // A silence may come of a death. An abort may come of either, so it waits for the host that saw the silence.
+  const int steps_from_cause = own.code() == ErrorCode::aborted ? 2 : own.code() == ErrorCode::peer_silent ? 1 : 0;
+  for (Duration waited{}; waited < steps_from_cause * kTimeForNews; waited += kWatchInterval) {
     if (const std::optional<Error> error = failure()) return *error;
     std::this_thread::sleep_for(kWatchInterval);
   }

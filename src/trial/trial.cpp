@@ -46,12 +46,11 @@ void play_rounds(Team& team, TcpLinks& tcp, Record& record) {
   }
 }
 
-Record play_with(Team& team) {
+Record play_with(Team& team, TcpLinks& tcp) {
   const Options& options = team.options();
   options.on_progress("Measuring the path.");
   Record record{.queue_budget = team.longest(options.job.settings.queue_budget), .contenders = contenders_of(team)};
   for (const Host& host : team.hosts()) record.hosts.push_back(host.name);
-  TcpLinks tcp(team);
   const Path path = measure_delays(team, tcp);
   measure_rates(team, tcp, path, record.contenders);
   record.round_trip = path.round_trip;
@@ -68,8 +67,9 @@ Record play_with(Team& team) {
 Record play(const Options& options) {
   options.on_progress(fmt::format("Waiting for all {} hosts.", options.launch.count));
   Team team(options, meet(options));
+  std::optional<TcpLinks> tcp;  // It listens until the others know of a failure, or they would blame a firewall.
   try {
-    return play_with(team);
+    return play_with(team, tcp.emplace(team));
   } catch (const Error& error) {
     throw team.fail(error);
   } catch (const std::bad_alloc&) {

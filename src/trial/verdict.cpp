@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+
+#include "trial/planning.h"
 
 namespace taketurns::trial {
 namespace {
@@ -59,7 +62,10 @@ class Limits {
     for (const Round& round : rounds_) sending_ += sending_time(round.shared);
   }
 
-  bool leaves_room() const { return figures_.bursts * figures_.alone > kRoomOnThePath * sending_; }
+  bool leaves_room() const {
+    const Duration each = time_on_path(from_seconds(figures_.alone), record_.round_trip);
+    return figures_.bursts * to_seconds(each) > kRoomOnThePath * sending_;
+  }
 
   std::optional<size_t> host_short_of_cores() const {
     for (size_t host = 0; host < figures_.hosts.size(); ++host) {

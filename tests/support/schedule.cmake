@@ -34,7 +34,8 @@ foreach(shard RANGE 5)
 endforeach()
 
 # In real time
-takes(180 hosts.doctor hosts.trial hosts.status run_command.run_command)
+takes(180 hosts.doctor hosts.status run_command.run_command)
+takes(90 hosts.trial hosts.trial_failures)
 takes(60 independent.repeated-steps independent.routed-files independent.pytorch transfer.closing)
 takes(40 audit_command.audit_command transfer.batches kernel_fabric.kernel_fabric hosts.networks independent.files)
 takes(40 independent.generations independent.elastic)

@@ -76,7 +76,7 @@ TEST(TcpRing, FailsWhenItIsAbortedOrANeighbourIs) {
     auto done = std::async(std::launch::async, [&] { ring[0]->all_reduce(numbers); });
     done.wait_for(10ms);
     ring[aborted]->abort();
-    EXPECT_THAT([done = done.share()] { done.get(); }, throws_error(ErrorCode::peer_silent, "by TCP"));
+    EXPECT_THAT([done = done.share()] { done.get(); }, throws_error(ErrorCode::aborted, "by TCP"));
   }
 }
 

@@ -1,0 +1,107 @@
+"""Whatever stops `taketurns trial` on one host is named on all."""
+
+import re
+import signal
+import subprocess
+
+import pytest
+from conftest import PATIENCE, PROGRAM
+from trial_rig import IMPATIENT, QUICK, SMALL_JOBS, THREE, await_line, failure, three_hosts, trial
+
+
+@pytest.fixture
+def hosts(world):
+    return three_hosts(world)
+
+
+def test_an_absent_host_is_named(hosts):
+    for process in [trial(host, *THREE, *IMPATIENT) for host in hosts[:2]]:
+        assert "only 2 of 3 hosts came in time (absent: 10.0.3.2)" in failure(process)
+
+
+@pytest.mark.parametrize("cause", ["key", "firewall"])
+def test_a_host_that_cannot_reach_the_first_is_told_what_to_check(world, hosts, cause):
+    (world.folder / "other").write_bytes(subprocess.check_output([PROGRAM, "keygen"]))
+    world.router.filter("forward", ["ip saddr 10.0.3.2 ip protocol udp drop"] if cause == "firewall" else [])
+    processes = [trial(host, *THREE, *IMPATIENT) for host in hosts[:2]]
+    error = failure(trial(hosts[2], *THREE, *IMPATIENT, key="other" if cause == "key" else "key"))
+    assert "10.0.1.2:7411 does not answer, or has another key" in error
+    assert "with the same key, and let UDP pass" in error
+    for process in processes:
+        assert "absent: 10.0.3.2" in failure(process)
+
+
+@pytest.mark.parametrize(
+    ("protocol", "action", "cause"),
+    [
+        ("tcp", "drop", r"TCP to 10.0.3.2:\d+ had no answer"),
+        ("tcp", "reject with tcp reset", "cannot connect by TCP to 10.0.3.2"),
+        ("tcp", "ip length > 500 drop", "over tcp-.*: a sum has stalled"),
+        ("udp", "drop", "UDP"),
+    ],
+)
+def test_a_firewall_between_two_hosts_is_reported_on_all(world, hosts, protocol, action, cause):
+    world.router.filter("forward", [f"ip saddr 10.0.2.2 ip daddr 10.0.3.2 ip protocol {protocol} {action}"])
+    for process in [trial(host, *THREE, *IMPATIENT, *QUICK) for host in hosts]:
+        assert re.search(cause, failure(process))
+
+
+@pytest.mark.parametrize(
+    ("all_have", "last_has", "cause"),
+    [
+        ((), ("--jobs", "4"), "differ in their --jobs: 10.0.1.2 has 3, and 10.0.3.2 has 4"),
+        ((), ("--rank", "1"), "two hosts have rank 1"),
+        (("--tcp", "nonesuch"), (), '"nonesuch" is not in net.ipv4.tcp_available_congestion_control'),
+        (("--size", "1GB", "--connections", "1"), (), "give smaller jobs, or a --duration of over"),
+    ],
+)
+def test_options_that_cannot_work_fail_all_hosts(hosts, all_have, last_has, cause):
+    for process in [trial(host, *THREE, *all_have, *(last_has if host is hosts[2] else ())) for host in hosts]:
+        assert cause in failure(process)
+
+
+@pytest.mark.parametrize("playing", ["taketurns", "tcp"])
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP, signal.SIGINT], ids=lambda fate: fate.name)
+def test_the_others_name_a_host_that_ends_or_freezes(hosts, fate, playing):
+    options = (*THREE, *IMPATIENT, *SMALL_JOBS, "--connections", "1", "--rounds", "40", "--duration", "80s")
+    *others, victim = [trial(host, *options) for host in hosts]
+    await_line(victim, "Playing" if playing == "taketurns" else "Round 1")
+    victim.send_signal(fate)
+    for process in others:
+        assert re.search(r"10.0.3.2.*interrupted" if fate == signal.SIGINT else "lost 10.0.3.2: ", failure(process))
+    if fate == signal.SIGINT:
+        assert victim.wait(PATIENCE) == -signal.SIGINT
+        assert victim.stderr.read().endswith("taketurns: the trial was interrupted\n")
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_ctrl_c_ends_the_wait_for_other_hosts(hosts, rank):
+    process = trial(hosts[rank], *THREE, "--timeout", "1000s")
+    await_line(process, "Waiting")
+    process.send_signal(signal.SIGINT)
+    assert process.wait(PATIENCE) == -signal.SIGINT
+
+
+@pytest.mark.parametrize(
+    ("variables", "options", "cause"),
+    [
+        ("", "", "give --hosts, or --first and --count"),
+        ("", "--first ::1", "or give --count"),
+        ("", "--hosts ::1,127.0.0.1", "several of --hosts are this host"),
+        ("", "--hosts 10.0.0.[1-2]", "none of --hosts are this host"),
+        ("", "--hosts nowhere,b", "nowhere"),
+        ("", "--hosts a,b --count 3", "2 hosts are listed, but the count is 3"),
+        ("", "--hosts a,b --rank 2", "ranks go from 0 to 1"),
+        ("", "--hosts a[1-999999999]", "at most 256 hosts"),
+        ("", "--hosts a,b --size 0B", "--size: it must be from 1KB to 4GB"),
+        ("", "--hosts a,b --compute 5", "--compute"),
+        ("", "--hosts a,b --jobs 0", "--jobs"),
+        ("SLURM_STEP_NODELIST=a[1-2] SLURM_STEP_TASKS_PER_NODE=8(x2)", "", "--ntasks-per-node 1"),
+        ("SLURM_STEP_NODELIST=a[1-2", "", "SLURM_STEP_NODELIST: a bracket is not closed"),
+    ],
+)
+def test_a_bad_command_is_refused_before_any_traffic(world, variables, options, cause):
+    process = trial(world.host(), *options.split(), under=("env", *variables.split()))
+    output, errors = process.communicate(timeout=PATIENCE)
+    assert (process.returncode >= 100, output) == (True, "")
+    assert cause in errors
