@@ -165,6 +165,8 @@ def stop(group: str, unless: Callable[[], bool] = lambda: False) -> None:
                 if turn.is_cancelled:
                     raise RuntimeError("taketurns: backward() has raised, so its callbacks start no collectives")
                 return
+            if (ours := named_groups.ours(group)) and ours.has_failed():
+                return  # The call raises that error.
             if (waited := waited + _SLICE) > (timeout := named_groups.timeout_of(group)):
                 raise named_groups.fail(
                     group,

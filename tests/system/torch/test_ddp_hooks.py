@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import faulthandler
+import re
 import signal
 import sys
 import tempfile
@@ -218,30 +219,44 @@ def test_a_callback_keeps_its_place_if_a_worker_has_completed_its_future_early()
     ranks.run(prepare_on_a_worker, 2)
 
 
+def shorten_the_timeout_after_the_pass(bucket):
+    """So it applies to no collective of the pass, however far apart the ranks are."""
+
+    def shorten():
+        tell(dist.get_rank())
+        hear(1 - dist.get_rank())
+        dist.distributed_c10d._set_pg_timeout(timedelta(seconds=2))
+
+    if bucket.index() == 0:
+        torch.autograd.Variable._execution_engine.queue_callback(shorten)
+
+
 def clip_by_all_buckets(way):
     start()
-    group, norm, known = ranks.world_with_timeout(2), torch.futures.Future(), threading.Event()
+    norm, known = torch.futures.Future(), threading.Event()
     (lock := threading.Lock()).acquire()
 
     def hook(_, bucket):
         def clip(_):
             if is_last:
                 if "shared norm" in way:
-                    dist.all_reduce(torch.ones(1), group=group)
+                    dist.all_reduce(torch.ones(1))
                 known.set()
                 norm.set_result(None)
                 lock.release()
             {"lock": lock.acquire, "event": known.wait}.get(way.split()[0], norm.wait)()
             return gradients
 
+        shorten_the_timeout_after_the_pass(bucket)
         gradients, is_last = bucket.buffer(), bucket.is_last()
-        return dist.all_reduce(gradients, group=group, async_op=True).get_future().then(clip)
+        return dist.all_reduce(gradients, async_op=True).get_future().then(clip)
 
-    model = model_with(hook, process_group=group, find_unused_parameters=True)
+    model = model_with(hook, find_unused_parameters=True)
     with pytest.raises(RuntimeError, match="held up the later ones for the group's timeout of 2 s"):
         backward(model)
     with pytest.raises(dist.DistBackendError, match="none may wait for a later one"):
-        dist.barrier(group)
+        dist.barrier()
+    hear("over") if dist.get_rank() == 0 else tell("over")  # Rank 0 holds the store.
 
 
 @pytest.mark.parametrize("way", ["future", "shared norm", "lock", "event", "event and shared norm"])
@@ -252,15 +267,15 @@ def test_a_callback_that_waits_for_a_later_buckets_fails_at_the_timeout(way):
 def wait_in_a_group_with_a_longer_timeout():
     """Rank 0's first callback receives what rank 1 sends long after its backward pass."""
     rank, side = start(), dist.new_group()
-    group = ranks.world_with_timeout(2)
 
     def hook(_, bucket):
-        future = dist.all_reduce(bucket.buffer(), group=group, async_op=True).get_future()
+        shorten_the_timeout_after_the_pass(bucket)
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
         if rank == bucket.index() == 0:
             future.then(lambda _: dist.recv(torch.ones(1), 1, side))
         return future.then(lambda done: done.value()[0])
 
-    backward(model_with(hook, process_group=group, find_unused_parameters=True))
+    backward(model_with(hook, find_unused_parameters=True))
     if rank == 1:
         time.sleep(4)
         dist.send(torch.ones(1), 0, side)
@@ -537,7 +552,9 @@ def test_a_hook_may_watch_its_callbacks_by_other_means_than_wait(way, backend):
 
 def wait_unseen_for_a_shared_group(place):
     start()
-    group, room = ranks.world_with_timeout(2), threading.Semaphore(1)
+    group, room = dist.new_group(), threading.Semaphore(1)
+    dist.barrier(group)
+    dist.distributed_c10d._set_pg_timeout(timedelta(seconds=2), group)
 
     def clip(future):
         try:
@@ -552,18 +569,21 @@ def wait_unseen_for_a_shared_group(place):
     def hook(_, bucket):
         if place == "hook":
             room.acquire()
-        return dist.all_reduce(bucket.buffer(), group=group, async_op=True).get_future().then(clip)
+        return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(clip)
 
-    model = model_with(hook, process_group=group, find_unused_parameters=True)
+    model = model_with(hook, find_unused_parameters=True)
     if place == "layer":
         model.module[0].weight.register_hook(await_the_first)
     with pytest.raises(RuntimeError, match="has stood before its call for the group's timeout of 2 s"):
         backward(model)
+    dist.barrier()
 
 
 @pytest.mark.parametrize("place", ["hook", "layer"])
 def test_a_callback_that_stays_stopped_fails_at_the_timeout_and_says_why(place):
-    assert any("Call that future's wait()" in output for output in ranks.run(wait_unseen_for_a_shared_group, 2, place))
+    outputs = ranks.run(wait_unseen_for_a_shared_group, 2, place)
+    logged = [re.findall("^taketurns: a callback .*Call that future's wait", output, re.M) for output in outputs]
+    assert max(map(len, logged)) == 1  # The later callbacks do not wait as long again.
 
 
 def finish_all_buckets_at_the_last():

@@ -16,7 +16,7 @@ from test_callbacks import start
 from test_ddp_hooks import backward, check_gradients, model_with
 
 # A rank whose own calls have not raced may only see Gloo's connections close.
-RACE = "races with the backward pass|in a Gloo group, but not on every rank|Connection (closed|reset)|pair closure"
+RACE = "races with the backward pass|in a Gloo group, but not on every rank|gloo/transport|pair closure"
 
 
 def in_each_case(function, cases):
