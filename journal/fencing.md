@@ -45,6 +45,7 @@ That rule failed every healthy sender that was paused before its receiver first 
 | --- | --- |
 | Admit any process that has the holder's lock, even with an empty state | About 50 tests of lost states would have needed no change. But an elder that has attached could then go on with a receiver that was wiped twice, which 0.5 refused. |
 | Treat a copy like a reboot | It needs no name for the folder. But a copy is how a successor usually starts beside a live predecessor, and a restored peer would then serve that one. |
+| Name a folder by its time of birth alone | It would admit the holder's own folder on a mount that renumbers its inodes, which is refused now. But where a file system reports one time for all folders, or copies keep it, every copy would pass. |
 | Prove descent by the last two incarnations in the state, as 0.5 did | Three power cuts in a row break the chain. A count of openings has no such limit. |
 | Let two ends resume at their cursors on empty folders | Our first version did. Four scripts of a replaced pair start their successors in just that way, and tours had stopped those. A cursor shows that there was a predecessor, so it is now refused. |
 | A worker's name on the endpoint, always required | A program that must invent a name gives every worker the same one. The stream's option costs nothing where names are unique already. |
