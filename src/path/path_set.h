@@ -8,6 +8,7 @@
 #include "path/loss_recovery.h"
 #include "path/loss_run.h"
 #include "path/port_length.h"
+#include "path/port_spread.h"
 #include "taketurns/statistics.h"
 
 namespace taketurns {
@@ -16,7 +17,7 @@ namespace taketurns {
 ///
 /// A port is reused when its batch has been acknowledged with a timing, unless that batch was slow. So fast paths carry
 /// more, and dead ones drop out. The flow keeps one window and one rate over all its paths, so more ports give it no
-/// larger share of a link. See journal/many-paths.md.
+/// larger share of a queue. See journal/many-paths.md.
 class PathSet {
  public:
   /// The handshake went through `first`.
@@ -49,6 +50,8 @@ class PathSet {
   void on_reply(PortIndex port);
   void on_received(const SentPacket& packets);
   void on_lost(const SentPacket& packet);
+  /// As PortSpread::on_arrival(), for each timing.
+  void on_arrival(const SentBatch& batch, uint32_t arrival);
   /// Takes a timing from the latest reply. `delay` is the batch's one-way delay above the minimum, and `in_network` is
   /// its round trip without the ack delay. `is_own_reply` says that the reply came on this rail.
   void on_timing(const SentBatch& batch, Duration delay, Duration in_network, bool is_own_reply);
@@ -114,6 +117,7 @@ class PathSet {
   const PathEstimate& estimate_;
   Random random_;
   std::vector<Path> paths_;  // Indexed by port.
+  PortSpread spread_;
   size_t ports_in_use_ = 0;  // The flow uses ports below this index. It uses only one until it probes for more.
   int rails_ = 1;
   uint32_t counted_in_ = 0;  // See PortTable::bulk_share().

@@ -436,7 +436,7 @@ void RailSet::on_ack(const Ack& ack) {
   context_.nics.on_answered(member.rail.nic);
 }
 
-void RailSet::on_timing(const SentBatch& batch, Duration delay, Duration in_network) {
+void RailSet::on_timing(const SentBatch& batch, uint32_t arrival, Duration delay, Duration in_network) {
   Carrier* const carrier = members_[batch.rail].carrier.get();
   if (carrier == nullptr) return;
   if (in_use_.size() > 1 && batch.size >= carrier->mtu.current() && !batch.is_path_probe) {
@@ -444,6 +444,7 @@ void RailSet::on_timing(const SentBatch& batch, Duration delay, Duration in_netw
     balance_.on_timing(batch, delay, estimate_.min_round_trip);
   }
   const Duration length = balance_.length(batch.rail);
+  carrier->ports.on_arrival(batch, arrival);
   carrier->ports.on_timing(batch, std::max(delay - length, Duration{}), in_network - 2 * length,
                            batch.rail == replied_.rail);
 }

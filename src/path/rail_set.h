@@ -93,8 +93,8 @@ class RailSet {
   void on_reply(const Rail& from, PortIndex port, PacketNumber number);
   void on_echo(uint64_t token);
   void on_ack(const Ack& ack);
-  /// As PathSet::on_timing().
-  void on_timing(const SentBatch& batch, Duration delay, Duration in_network);
+  /// As PathSet::on_arrival() and on_timing().
+  void on_timing(const SentBatch& batch, uint32_t arrival, Duration delay, Duration in_network);
   void on_received(const SentPacket& packets);
   /// Returns false if the rail seems dead, so that the loss is no sign of congestion.
   bool on_lost(const SentPacket& packet);

@@ -178,7 +178,7 @@ void OutboundSession::on_timing(const Ack& ack, const Ack::Timing& timing, Time 
                                                   .detour = detour + rails_.length({timed.rail, timed.port}),
                                                   .is_priced = is_priced,
                                                   .since_last_batch = stands_for});
-  rails_.on_timing(timed, queue, in_network);
+  rails_.on_timing(timed, ack.arrival_of(timing), queue, in_network);
 }
 
 // A rail with no queue has a short round trip, and would speed the flow up faster than the others could slow it. So the

@@ -67,6 +67,25 @@ TEST_P(Paths, BuyNoLargerShareOfOneLink) {
   EXPECT_NEAR(megabytes_in_a_second(32), megabytes_in_a_second(1), 3);
 }
 
+TEST_P(Paths, ThatWereAlikeAreAllUsedAgainOnceOthersComeToThem) {
+  const SpineRig::Link first = rig.connect_new_pair();
+  std::set<uint16_t> ports;
+  const auto ports_of_a_burst = [&](int megabytes) {
+    ports.clear();
+    rig.deliver(first, megabytes);
+    return ports.size();
+  };
+  rig.filter = [&](const sim::Datagram& packet) {
+    if (packet.from == 0 && packet.bytes.size() > 1000) ports.insert(packet.from_port);
+    return true;
+  };
+  rig.deliver(first, 40);
+  EXPECT_LE(ports_of_a_burst(5), 3U);
+  for (int other = 0; other < 4; ++other) SpineRig::queue(rig.connect_new_pair(1), 100);
+  rig.deliver(first, 5);
+  EXPECT_GE(ports_of_a_burst(20), 8U);
+}
+
 TEST_P(Paths, HandshakesBarriersAndHeartbeatsSurviveEachDeadOneInEitherDirection) {
   size_t dead = 0;
   sim::HostId dead_from = 0;
