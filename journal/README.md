@@ -33,6 +33,8 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [merged-price-law](merged-price-law.md) | Use one curve for all rates, learn the buffer, and wrap the law in its guard. | Stands |
 | [one-price](one-price.md) | What each flow estimated by itself set its share, at true rates and in long bursts. | Stands |
 | [late-floor](late-floor.md) | Why the price law misses its targets, and a patch for long bursts, crowds and overload. | Partly merged |
+| [honest-baseline](honest-baseline.md) | Keep from `fair` what favours the first burst, and show exact shares and TCP beside it. | Part of the paced law |
+| [a-queue-for-each-host](a-queue-for-each-host.md) | Where jobs share no queue, let the burst that came second wait. | Part of the paced law |
 | [bound](bound.md) | Apply the floor last, and detect competing traffic by drains that all flows make together. | Stands |
 | [delay-floor](delay-floor.md) | Correct the measured queue for packet size, the sender's own lead, clock drift and jitter. | Stands |
 | [busy-hosts](busy-hosts.md) | Keep the host's transmit queue filled, so that a descheduled sender does not idle the link. | Stands |

@@ -64,3 +64,17 @@ With the default ARP, 30 faults of five kinds in a running job stalled it for 0.
 - In seed 5437 of the fault search, `PeakRate` takes a flow's first measurement across a cut and a clock jump of 36 minutes, and finds 264 bit/s. That caps the flow at 11 kbit/s,
   which is too slow to measure again in time. Restarting the measurement after a gap of half a second between samples cures that seed, and is now done.
 - Nothing was measured on physical NICs.
+
+## Under a paced law
+
+The balance was built for a window, and five of its habits failed when the law began to pace. The figures are from the tests of `tests/sim/nics`, on three to eight seeds.
+
+| Fault | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| More NICs took more of a shared link. | Rails were first timed while the queue rose, and took up to 330 µs of it for their lengths. The old law's frequent drains had hidden this. | A length is at most what other rails have overtaken by. | 0.83 to 0.95 of the link | 0.49 to 0.56 |
+| Three NICs did not fill two. | The flow's pacer and the NICs' ran at one rate in series, and each lost the time that it waited for the other. | At the NICs' rate, the pacer runs a quarter faster. | 0.85 of the sum | 0.93 |
+| A rail of 1 ms more made the rate swing. | The loop ran at the short rail's round trip, on a mean queue that was older. | Overtaken samples of such a rail are not priced, and the round trip includes the mean length. | 0.80 to 0.84 | 0.91, and 0.95 with both |
+| A rail of 1/40 of the rate kept a quarter of the share for 150 ms. | A timing stood for the time since the last batch was sent. So the head of a train, which meets no queue, outweighed the rest. | It stands for the time between arrivals. | 0.20 to 0.77 | 0.98 |
+| A rail of 1/50 of the rate slowed the good one. | It timed out, answered a probe, and came back with its stated share. | One that fails again within 250 ms comes back with half its last share. | 0.70 to 0.92 of the good NIC | 0.95 |
+
+A wider window changed neither the second nor the third.

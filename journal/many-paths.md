@@ -115,3 +115,54 @@ Paths that die, flap, lengthen and narrow, one of which may outlast the storm, b
 
 Hellos every 50 ms could also fall in step with a window that was sent again every 50 ms, and meet the same full queue for ever.
 The waits now vary, and a silent peer gets no bulk data.
+
+## Ports behind a fair queue
+
+One rate over all ports buys no share of one queue. But `fq_codel`, `fq` and CAKE give each pair of ports a queue, so 32 ports took 32 shares.
+On real sockets at 200 Mbit/s, CUBIC's bursts took 4.6 times their equal-share time. The flow cannot see this while it sprays: each of its
+packets joins an empty queue, and those are served in order, which looks just like one FIFO.
+
+| Idea | Why not, on paper |
+| --- | --- |
+| One port at a time, for several round trips each | That is the redrawn path above, at 1.30. |
+| Double the ports while the rate grows by 60% | A cap of 0.7 links for each port would leave the link 30% idle. |
+| Spread as soon as a probe meets a queue | A host's stall delays probes too. |
+| Stay on one port, and widen on evidence only | A cap for each port gives the same evidence as a fair queue, which is none. |
+
+What was built has two parts. **Proof of several paths** is a probe that was overtaken twice, or a port that stays dead while others answer.
+No single queue reorders, and a fair one serves an idle port first. After that the flow sprays for good, as before. **Without proof,** it halves its
+ports for as long as 70% of the rate stays, and then takes 1.25 times as many as that rate needs, by the best rate of one port. It tries again every 64 spans.
+
+| Real sockets, 200 Mbit/s | Release 0.5 | Now |
+| --- | --- | --- |
+| CUBIC's bursts behind a fair queue, over their equal-share time | 4.63 | 1.54 |
+| A lone job's bursts under a shaper of 25 Mbit/s for each port, over the link's time | 1.04 | 1.03 |
+| The same under a policer | 1.03 | 1.01 |
+
+Seven simulated rows, three of them hashed, moved by at most 0.004. TCP gets a third and not half, since a flow needs a second port to find a cap.
+A fair queue on a route that also has several paths is still crowded. NICs that hash ports to cores may reorder enough to count as several paths, which was not tried.
+
+Two slips showed in tests. Taking two ports by turns sent every Ack to the same one, so the other counted as untried, and the flow wandered over 13 ports.
+And a flow that had narrowed during an outage never used the repaired spine, which is why a dead port counts as proof.
+
+## Paths under a paced law
+
+The first build of the paced law took `rack-ecmp` from 1.066 to 1.127, and hashing got the blame. Twenty variants of the choice of port were tried, on rings of four and on 32 rings over eight spines.
+
+| Two seeds | Rings of four | Eight spines |
+| --- | --- | --- |
+| Release 0.5 | 1.054 | 1.055 |
+| **A port sheds 1.7 times its excess queue over the round trip** | 1.078 | 1.052 |
+| The same with 0.7, or 4 | 1.086, 1.112 | 1.062, 1.097 |
+| The fixed chance of release 0.5 | 1.090 | 1.061 |
+| A second token for a quick port | 1.095 | 1.060 |
+| 2, 8 or 64 waiting tokens, for 16 | 1.083, 1.075, 1.108 | 1.082, 1.054, 1.078 |
+| A weight for each port and a fixed rota, at best ([patch](alternatives/weighted-ports.patch)) | 1.142 | 1.172 |
+| One fat link | 1.066 | 1.036 |
+
+That last row should have come first. With one fat link, the whole of `rack-ecmp` still ran at 1.125. The cause was the jobs' reports of their progress, which put 6% more
+load on the hub's rack. Without them it ran at 1.035 on one link and 1.068 on three. So hashing costs 0.02 to 0.03 under either law, and nothing here got that back.
+
+One change did matter. A batch that comes back from a slow or long path, after many later ones, told the law of a queue that was long past, and the rate fell to 4%.
+Such a sample now stays out of the price. With two spines that differ by 5 ms, a burst went from 93-118 ms to 53-67, where the short spine alone takes 88.
+[Leaving overtaken bytes out of the window](alternatives/overtaken-bytes-leave-the-window.patch) cured most of the same cases by itself, and added nothing to this.

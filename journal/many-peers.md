@@ -68,3 +68,10 @@ Asking for fewer acks while the hub's own line is long ([patch](alternatives/one
 for sending: 15.0 to 17.3 against 14.7 to 18.7. Data drew only 28,000 of its 50,000 replies, and the rest answered
 heartbeats and probes. Heartbeats fall due together, and halve the rate for 25 ms in every 200. Sending each in its
 flow's turn has not been tried.
+
+## A barrier is no incast
+
+The buffer was divided among all sessions that had sent anything within 20 to 40 ms. A barrier's hub hears from every rank, so in a ring of 50 it gave its
+one real sender a fiftieth, and the lone ring ran at 1.839. A prototype left out batches that end in a packet under 256 bytes. That would still count small collectives,
+and would miss a real batch with a short tail. So a session now counts once it has sent, within a period, a sixteenth of the window that it has while idle. The ring runs at 1.016,
+and an incast of 300 is unchanged (1.102 against 1.101). Groups and the NCCL plugin use this same code. On the sending side, urgent messages never made a flow count as busy.
