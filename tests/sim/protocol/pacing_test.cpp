@@ -40,7 +40,7 @@ TEST_F(Pacing, FindsAnUnstatedRateWithinAFewRoundTrips) {
 
 TEST_F(Pacing, HoldsAShortOneToAStatedRate) { EXPECT_GT(time_to_send(Rate::bits_per_second(2e9), 150'000), 400us); }
 
-/// Of a long message at 100 Mbit/s. Each batch leaves from another port than the one before, with few exceptions.
+/// Of a long message at 100 Mbit/s. The last packet of each batch asks to be timed.
 double packets_in_a_batch(Duration timer_lateness) {
   Testbed bed;
   Machine& a = bed.add_machine(timer_lateness);
@@ -50,10 +50,10 @@ double packets_in_a_batch(Duration timer_lateness) {
   const Sink& sink = b.open_sink();
   double packets = 0;
   double batches = 0;
-  bed.filter = [&, port = uint16_t{0}](const sim::Datagram& datagram) mutable {
+  bed.filter = [&](const sim::Datagram& datagram) {
     if (!kind::is_data(static_cast<uint8_t>(datagram.bytes[0]))) return true;
     ++packets;
-    batches += std::exchange(port, datagram.from_port) != datagram.from_port;
+    batches += (static_cast<uint8_t>(datagram.bytes[0]) & kind::kTimed) != 0;
     return true;
   };
   a.open_sender(b).send(Payload::copy_of(random_bytes(3'000'000)));
