@@ -12,7 +12,7 @@ The run has six machines of four cores, each capped at 200 Mbit/s, with an MTU o
 
 Each job is a group of all six machines. It sums 1.8 MB and computes for 300 ms, and every sum was right. CUBIC's ring is pipelined, and neither encrypts nor ends with a barrier.
 The contenders ran by turns, three times. **These machines were far noisier than those on which the prototype took its turns:** the worst one had 3% to 36% of its time stolen in each run, against at most 2% then.
-The build had the first version of the contest with TCP, and a loop gain of 1. Cells give one figure for each run.
+The build had an early version of the contest with TCP, and a loop gain of 1. Cells give one figure for each run.
 
 | Case | Contender | Call in the second half, ms | Worst job's iteration in the second half, ms | Longest call, ms | Calls over the bound | Most time stolen |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -81,3 +81,9 @@ The prototype lost 17% to 23% behind a policer, and a cable that loses 25% slowe
 | Two round trips in the swing, in place of one | A lone noisy job 1.05 to 1.11 | Yes |
 | Opening at half the rate only after a collision | No gain for FSDP, and less for rings | Not added |
 | Progress reports to a hub from rings | `rack-ecmp` loses 0.05 to their bytes. Senders that receive nothing need them. | Only for those |
+
+## Small bursts
+
+A burst that ends before any loop can act goes at once. Twice that flooded a link. A peak counted as measured only after 16 round trips, so bursts of 14 stayed blind for ever. And the blind rate applied to all that was queued behind the first small message.
+Now a peak counts once it has met a queue, the window holds only the small burst, and that is at most two round trips of the peak. A lone job of mixed sizes went from 31 equal shares at worst to 1.3, with no loss.
+A first window of 5 packets in place of 8 halved the loss of an incast of 100 senders.

@@ -26,6 +26,7 @@ The other entries:
 | `fitted-level.patch` | 3b810364 | A listing | [The price law](../merged-price-law.md) |
 | `fluid/` | 438cbf8 | A program | [The fluid model](../urgency-in-the-fluid-model.md) |
 | `fluid/floor_shapes.cpp` | None | A model | [One law](../one-law.md) |
+| `policer_by_limit.cpp`, `rate_by_plateau.cpp` | None | Listings | [One law](../one-law.md) |
 | `fitted-law/` | 20deb52 | Release 0.1's `src/control` | [The small law](../small-law.md) |
 | `guard_by_experience.cpp` | 83409e6 | A listing | [Beside CUBIC](../beside-cubic.md) |
 | `guard_by_ledger.cpp` | 8b72453 | A listing | [Beside CUBIC](../beside-cubic.md) |
