@@ -28,6 +28,7 @@ The other entries:
 | `fluid/floor_shapes.cpp` | None | A model | [One law](../one-law.md) |
 | `policer_by_limit.cpp`, `rate_by_plateau.cpp` | None | Listings | [One law](../one-law.md) |
 | `fitted-law/` | 20deb52 | Release 0.1's `src/control` | [The small law](../small-law.md) |
+| `contest-by-loss.patch`, `contest_by_claim.cpp` | None | Listings | [The new law beside TCP](../level-beside-tcp.md) |
 | `guard_by_experience.cpp` | 83409e6 | A listing | [Beside CUBIC](../beside-cubic.md) |
 | `guard_by_ledger.cpp` | 8b72453 | A listing | [Beside CUBIC](../beside-cubic.md) |
 | `guard_by_patience.cpp`, `guard_searched_family.cpp` | 3f3566a | Listings | [Asking before claiming](../trust.md) |
