@@ -16,7 +16,7 @@ Its prototype lifted a flow's weight behind a queue of about eight levels. That 
 | Loss ([listing](alternatives/contest-by-loss.patch)) | A burst that has lost 0.6 solo times acts as 0.7 to 4 CUBIC flows, by its progress, until it meets a short queue. |
 | Claim ([listing](alternatives/contest_by_claim.cpp)) | A failed drain opens a window of 1.3 times what the others have in flight, which then grows and shrinks as TCP's does. |
 
-The first had three searches of its constants, and the second had none, so the tables favour the first.
+The first had three searches of its constants. The second had none, and ran on the law before its loop was damped. So the tables favour the first.
 
 ### On real sockets
 
@@ -88,4 +88,4 @@ These are tuning seeds, and the law changed between rows, so compare only within
 - Haste trades first bursts against crowds. With 0.7 in place of 0.45, four jobs on 16 ms had no late burst for 7, and a crowd on fast NICs had 90 for 12. A flow needs to tell a crowd's first overflow from TCP's by something else, such as the number of its job's senders.
 - Beside BBR a flow sits at its floor, and delivers less than that. Its peak is half of the link's rate. Above 3 Gbit/s, a full buffer can also take every packet for 100 ms, as it does to jobs on CUBIC.
 - On the rig, chance successes earn trust, and TCP's bursts raise the noise below which a queue counts as empty.
-- It has about 30 named constants, where about ten were meant.
+- It has about 40 named constants, where about ten were meant.
