@@ -107,6 +107,9 @@ The plan was to save 270 lines. The clocks were 214, but closing the first call'
 756 trained with right data, and 152 raised with none wrong. In 9, a message was wrong before the error, as below. No rank had wrong data without an error.
 The other 3 failed with "the ranks differ", because the pass took a group that the callbacks had claimed. Release 0.5 ordered those. `test_random_hooks_give_right_data_or_raise` draws more, without the waits on one rank, which take a timeout.
 
+An independent test then found two more ways to a wrong value before the error. Labels did not tell two models apart, so they now count the hooks that were registered since the default group was made.
+And a callback that had only ever run at once had left no trace (`torch/callback-that-once-comes-late-swaps-a-hooks-message`). Its channels are now kept by its function, so that other outstanding callbacks raise no false alarm.
+
 ### What remains
 
 | A racing program | A right one, with the same calls so far |

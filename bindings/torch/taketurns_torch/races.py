@@ -23,6 +23,7 @@ _Channel = tuple[str, _Envelope | None]
 _ANY_PEER, _SOME_PEER = -1, -2
 _MAX_CHANNELS = 4096  # A program may take new tags in each step.
 _lock = threading.RLock()
+_models_so_far: collections.Counter[weakref.ref[Any] | None] = collections.Counter()  # By the default group.
 
 
 class _Channels(set[_Channel]):
@@ -48,9 +49,13 @@ class Model:
 
     def __init__(self, group_name: Callable[[], str]) -> None:
         self.sequence = turns.Sequence(group_name, before_calls=_before_a_call)
+        world = (group := torch.distributed.group.WORLD) and weakref.ref(group)
+        _models_so_far[world] += 1  # A newcomer counts alike, since it comes with a new default group.
+        self.number = _models_so_far[world]
         self.unfinished: weakref.WeakSet[Attachment] = weakref.WeakSet()
         self.attachments: collections.Counter[str] = collections.Counter()  # By the function's name.
         self.of_callbacks = _Channels()
+        self.used_at_once: dict[str, _Channels] = {}  # By the function's name. It may run later another time.
         self.of_this_pass = _Channels()
         self.beside_callbacks = _Channels()  # Those that any pass has used while a callback was outstanding.
         self.failure: str | None = None
@@ -91,6 +96,10 @@ class Attachment:
     used: _Channels = dataclasses.field(default_factory=_Channels)
     thread: int | None = None  # The one that runs it.
 
+    @property
+    def function(self) -> str:
+        return self.label.partition(" #")[0]
+
     def run(self, callback: Callable[[Any], Any], future: Any) -> Any:
         outer, _this_thread.callback, self.thread = _this_thread.callback, self, threading.get_ident()
         try:
@@ -124,7 +133,7 @@ def attach(name: str, follows_ours: bool) -> Attachment | None:
         made = Attachment(parent.model, label, parent.number, parent.models, parent.hooks_thread, overtaken)
     elif (model := _this_thread.hook) and (follows_ours or named_groups.ours(model.sequence.group_name())):
         model.attachments[name] += 1
-        label = f"{name} #{model.attachments[name]}"
+        label = f"{name} #{model.attachments[name]} of model {model.number}"
         made = Attachment(model, label, turns.next_number(), _this_thread.models, threading.get_ident(), _Channels())
     else:
         return None
@@ -172,12 +181,15 @@ def _note(channel: _Channel, callback: Attachment | None, models: weakref.WeakSe
                 model.of_callbacks.note(channel)
                 others = [each for each in others if each.number < callback.number]  # Not all run in turns.
             elif others or model.has_turns():
-                races |= model.of_callbacks.meets(channel)
+                earlier_uses = [model.used_at_once.get(each.function) for each in others]
+                races |= any(each and each.meets(channel) for each in [model.of_callbacks, *earlier_uses])
                 model.beside_callbacks.note(channel)
             elif not callback:
                 model.of_this_pass.note(channel)
             for each in others:
                 each.overtaken.note(channel)
+        if callback and is_the_pass:
+            callback.model.used_at_once.setdefault(callback.function, _Channels()).note(channel)
     if races:
         raise _failure(callback, channel[0], _describe_race(channel[1]))
 

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A DDP hook sums a flag in a Gloo group, and both that sum's callback and the hook itself exchange a message with one tag. In the
-# first steps the sum has ended when the callback is attached, so that runs at once, and its tag is not noted as a callback's. In step 3
-# rank 1 is early, and its hook takes the message of rank 0's callback. CONTROL=1 gives the callback another tag.
+# first steps the sum has ended when the callback is attached, so that runs at once, but its tag must count as a callback's. In step 3
+# rank 1 is early, and its hook must not take the message of rank 0's callback. CONTROL=1 gives the callback another tag.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import time, torch, torch.distributed as dist

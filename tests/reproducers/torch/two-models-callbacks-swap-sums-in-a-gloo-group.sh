@@ -1,6 +1,6 @@
 #!/bin/bash
 # Two models with one hook share a backward pass, and their callbacks sum a number in one Gloo group. Each rank's other model is slow.
-# The ranks compare their callbacks' labels first, but those do not name the model. So both callbacks get the other model's number
+# The ranks compare their callbacks' labels first, and those must name the model, or both callbacks get the other model's number
 # before backward() raises. CONTROL=1 gives the second model's callback another name, and must raise with no wrong sum.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
