@@ -238,8 +238,8 @@ def test_a_tag_a_group_or_a_wait_ends_the_race():
     )
 
 
-def receive_a_callbacks_message_in_the_hook():
-    """In the first step, the hook sends by itself."""
+def receive_a_callbacks_message_in_the_hook(warms_up):
+    """In a warm-up step, the hook sends by itself."""
     rank, sends = start(), []
     signal.alarm(120)
 
@@ -248,20 +248,21 @@ def receive_a_callbacks_message_in_the_hook():
             dist.send(torch.ones(1), 1 - rank)
 
         sent = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
-        if step:
+        if step or not warms_up:
             sent = sent.then(send)
         else:
             sends.append(dist.isend(torch.ones(1), 1 - rank))
         dist.recv(torch.ones(1), 1 - rank)
         return sent.then(lambda _: bucket.buffer())
 
-    model = model_with(hook)
+    model = model_with(hook, find_unused_parameters=not warms_up)
     for step in range(3):  # noqa: B007
         backward(model)
 
 
-def test_a_hook_may_receive_what_another_ranks_callback_sends():
-    ranks.run(receive_a_callbacks_message_in_the_hook, 2)
+@pytest.mark.parametrize("warms_up", [False, True])
+def test_a_hook_may_receive_what_another_ranks_callback_sends(warms_up):
+    ranks.run(receive_a_callbacks_message_in_the_hook, 2, warms_up)
 
 
 def receive_from_any_rank_beside_a_callback():
