@@ -1,6 +1,6 @@
 #!/bin/bash
-# The callback of an irecv scales what has come, in two parts, and takes 2 s. A handler should wait 5 s for a callback that is running,
-# but waits only for those of collectives. So it saves one part scaled, and the other not. CONTROL=1 receives by a broadcast.
+# The callback of an irecv scales what has come, in two parts, and takes 2 s. A handler should wait 5 s for a callback that is running.
+# If it waits only for those of collectives, it saves one part scaled, and the other not. CONTROL=1 receives by a broadcast.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import signal, time, torch, torch.distributed as dist

@@ -36,8 +36,10 @@ bool Hold::is_ready_within(Duration limit) {
     const uint64_t calls = Task::last_number();
     bool is_ready = true;
     for (const auto& group : SharedGroup::all()) is_ready &= secure_collectives(*group);
+    is_ready &= secure_receives();
+    is_ready &= !awaits_callbacks_of_messages();
     // A callback may have started a call in a group that has been looked at, and returned since.
-    if (secure_receives() && is_ready && (calls == Task::last_number() || !is_patient_with_callbacks())) return true;
+    if (is_ready && (calls == Task::last_number() || !is_patient_with_callbacks())) return true;
     if (std::chrono::steady_clock::now() >= end) return false;
   }
 }
@@ -61,8 +63,24 @@ bool Hold::is_patient_with_callbacks() {
   return now - *callbacks_seen_ < kPatienceWithCallbacks;
 }
 
-bool Hold::secure_collectives(SharedGroup& group) {
+bool Hold::awaits_callbacks_of(Task& ended) {
   uint64_t& slow_callbacks = per_process<Holds>().slow_callbacks;
+  if (!ended.has_future() || ended.number() <= slow_callbacks || ended.is_held() || ended.is_finished()) return false;
+  if (is_patient_with_callbacks()) return true;
+  slow_callbacks = ended.number();
+  return false;
+}
+
+bool Hold::awaits_callbacks_of_messages() {
+  bool has_callbacks = false;
+  for (const auto& group : SharedGroup::all()) {
+    for (const auto& task : group->backlog().unfinished())
+      has_callbacks |= !task->is_collective() && task->has_ended() && awaits_callbacks_of(*task);
+  }
+  return has_callbacks;
+}
+
+bool Hold::secure_collectives(SharedGroup& group) {
   bool has_callbacks = false;
   bool is_exposed = false;
   for (const auto& task : group.backlog().unfinished()) {
@@ -71,9 +89,8 @@ bool Hold::secure_collectives(SharedGroup& group) {
       if (task->buffers().uses().empty() || is_on_detour(*task)) continue;
       end_detour(*task);  // A call that shares some of its memory may have taken that back.
       is_exposed |= task->number() <= last_call_ || task->is_from_callback();  // Other threads may call for ever.
-    } else if (task->has_future() && task->number() > slow_callbacks && !task->is_held() && !task->is_finished()) {
-      has_callbacks = is_patient_with_callbacks();
-      if (!has_callbacks) slow_callbacks = task->number();
+    } else {
+      has_callbacks |= awaits_callbacks_of(*task);
     }
   }
   if (is_exposed && std::chrono::steady_clock::now() - start_ >= kUsualSkew) begin_detours(group);

@@ -30,6 +30,9 @@ class Hold {
   bool secure_receives();
   /// Holds a task, unless it has ended. Returns whether it has.
   bool take(const std::shared_ptr<Task>& task);
+  /// Whether the callbacks of a task that has ended may be running, and are still worth waiting for.
+  bool awaits_callbacks_of(Task& ended);
+  bool awaits_callbacks_of_messages();
   bool is_patient_with_callbacks();
   /// Returns the tasks that it held.
   std::map<uint64_t, std::shared_ptr<Task>> let_go();
