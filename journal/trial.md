@@ -21,7 +21,7 @@ On a busy machine, one host also blamed a firewall for the port that its failing
 ## Against `bench/noisy_path`
 
 `bench/noisy_path/beside_trial.py` plays both on one path with the same jobs. Three runs of each, on busy cores, differed by up to 13 points, which looked like a fault. It was mostly chance:
-single runs of CUBIC range from 1.0 to 1.4. These are means of 24 runs, or 48 for CUBIC, on 32 cores that ran nothing else. The new law is an early build.
+single runs of CUBIC range from 1.0 to 1.4. These are means of 24 runs, or 48 for CUBIC, on 32 cores that ran nothing else. The new law is an early build, and the sizes were given, so the probe played no part.
 
 | Path | Transport | Trial | `run.py` | Difference | Its standard error |
 | --- | --- | --- | --- | --- | --- |
@@ -35,8 +35,15 @@ single runs of CUBIC range from 1.0 to 1.4. These are means of 24 runs, or 48 fo
 | | The new law | 1.048 | 1.050 | −0.002 | 0.004 |
 | | CUBIC | 1.261 | 1.218 | **+0.043** | 0.012 |
 
-Two of the nine miss the target of 3 points, and one is at it. All three are on paths where `run.py` gives each job hosts of its own, with noise of their own, and the trial's jobs share two.
-`run.py` also counts the iterations that a late job plays alone. Neither cause has been tested.
+Two of the nine miss the target of 3 points, and one is at it. All three are on paths where `run.py` gives each job hosts of its own, and the trial's jobs share two.
+That was a wrong guess at the cause, since the differences are as large with `ranks=3`, where both share their hosts:
+
+| Path | Release 0.5's law | The new law | CUBIC |
+| --- | --- | --- | --- |
+| `metro,ranks=3` | **+0.045** | +0.022 | −0.004 |
+| `quiet,ranks=3` | +0.024, with a third of the runs disturbed | +0.012 | **+0.036** |
+
+Over all fifteen, the trial reads 1.6 points higher. `run.py` counts the iterations that a late job plays alone, and leaves out the time by which a job oversleeps. Both would lower its figure, but neither has been measured.
 
 ## Between real machines
 

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from conftest import PATIENCE, PROGRAM
-from trial_rig import IMPATIENT, QUICK, SMALL_JOBS, THREE, await_line, failure, three_hosts, trial
+from trial_rig import IMPATIENT, QUICK, SMALL_JOBS, THREE, await_line, failure, impatient_trials, three_hosts, trial
 
 
 @pytest.fixture
@@ -15,7 +15,7 @@ def hosts(world):
 
 
 def test_an_absent_host_is_named(hosts):
-    for process in [trial(host, *THREE, *IMPATIENT) for host in hosts[:2]]:
+    for process in impatient_trials(hosts[:2]):
         assert "only 2 of 3 hosts came in time (absent: 10.0.3.2)" in failure(process)
 
 
@@ -23,7 +23,7 @@ def test_an_absent_host_is_named(hosts):
 def test_a_host_that_cannot_reach_the_first_is_told_what_to_check(world, hosts, cause):
     (world.folder / "other").write_bytes(subprocess.check_output([PROGRAM, "keygen"]))
     world.router.filter("forward", ["ip saddr 10.0.3.2 ip protocol udp drop"] if cause == "firewall" else [])
-    processes = [trial(host, *THREE, *IMPATIENT) for host in hosts[:2]]
+    processes = impatient_trials(hosts[:2])
     error = failure(trial(hosts[2], *THREE, *IMPATIENT, key="other" if cause == "key" else "key"))
     assert "10.0.1.2:7411 does not answer, or has another key" in error
     assert "with the same key, and let UDP pass" in error
@@ -42,7 +42,7 @@ def test_a_host_that_cannot_reach_the_first_is_told_what_to_check(world, hosts, 
 )
 def test_a_firewall_between_two_hosts_is_reported_on_all(world, hosts, protocol, action, cause):
     world.router.filter("forward", [f"ip saddr 10.0.2.2 ip daddr 10.0.3.2 ip protocol {protocol} {action}"])
-    for process in [trial(host, *THREE, *IMPATIENT, *QUICK) for host in hosts]:
+    for process in impatient_trials(hosts, *QUICK):
         assert re.search(cause, failure(process))
 
 
@@ -63,8 +63,8 @@ def test_options_that_cannot_work_fail_all_hosts(hosts, all_have, last_has, caus
 @pytest.mark.parametrize("playing", ["taketurns", "tcp"])
 @pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP, signal.SIGINT], ids=lambda fate: fate.name)
 def test_the_others_name_a_host_that_ends_or_freezes(hosts, fate, playing):
-    options = (*THREE, *IMPATIENT, *SMALL_JOBS, "--connections", "1", "--rounds", "40", "--duration", "80s")
-    *others, victim = [trial(host, *options) for host in hosts]
+    options = (*SMALL_JOBS, "--connections", "1", "--rounds", "40", "--duration", "80s")
+    *others, victim = impatient_trials(hosts, *options)
     await_line(victim, "Playing" if playing == "taketurns" else "Round 1")
     victim.send_signal(fate)
     for process in others:

@@ -36,3 +36,11 @@ def failure(process):
 
 def await_line(process, start):
     assert any(line.startswith(start) for line in process.stderr)
+
+
+def impatient_trials(hosts, *options):
+    """The first starts once the others are waiting, so a busy machine makes none late for its short timeout."""
+    others = [trial(host, *THREE, *IMPATIENT, *options) for host in hosts[1:]]
+    for process in others:
+        await_line(process, "Waiting")
+    return [trial(hosts[0], *THREE, *IMPATIENT, *options), *others]
