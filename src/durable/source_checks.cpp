@@ -1,14 +1,21 @@
 #include "durable/source_checks.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace taketurns {
 
-auto SourceChecks::unpassed(const Awaited::key_type& bytes) {
-  const auto [first, end] = awaited_.equal_range(bytes);
-  return std::ranges::subrange(first, end) | std::views::values |
-         std::views::filter([](Stage stage) { return stage != Stage::passed; });
+std::vector<SourceChecks::Stage*> SourceChecks::unpassed(const Awaited::key_type& bytes) {
+  std::vector<Stage*> stages;
+  for (auto [each, end] = awaited_.equal_range(bytes); each != end; ++each) {
+    if (each->second != Stage::passed) stages.push_back(&each->second);
+  }
+  return stages;
+}
+
+void SourceChecks::set_unpassed(const Awaited::key_type& bytes, Stage stage) noexcept {
+  for (auto [each, end] = awaited_.equal_range(bytes); each != end; ++each) {
+    if (each->second != Stage::passed) each->second = stage;
+  }
 }
 
 SourceChecks::Check::Check(SourceChecks& all, const Cursor& place) : all_(all) {
@@ -20,7 +27,7 @@ SourceChecks::Check::Check(SourceChecks& all, const Cursor& place) : all_(all) {
 SourceChecks::Check::~Check() {
   const std::lock_guard lock(all_.mutex_);
   // Any digest that was counted may have been of this source.
-  if (entry_->second != Stage::passed) std::ranges::fill(all_.unpassed(entry_->first), Stage::waiting);
+  if (entry_->second != Stage::passed) all_.set_unpassed(entry_->first, Stage::waiting);
   all_.awaited_.erase(entry_);
 }
 
@@ -31,7 +38,7 @@ bool SourceChecks::Check::has_passed() const {
 
 size_t SourceChecks::Check::waiting() const {
   const std::lock_guard lock(all_.mutex_);
-  return std::ranges::distance(all_.unpassed(entry_->first));
+  return all_.unpassed(entry_->first).size();
 }
 
 void SourceChecks::on_digested(uint64_t before, uint64_t length, uint64_t after) {
@@ -45,11 +52,12 @@ void SourceChecks::on_digested(uint64_t before, uint64_t length, uint64_t after)
   }
   if (lengths_.size() == kMaxRuns) lengths_.clear();
   lengths_.emplace(after, length);
-  auto stages = unpassed({after, length});
-  if (std::ranges::count(stages, Stage::waiting) > 1) {
-    *std::ranges::find(stages, Stage::waiting) = Stage::counted;
+  std::vector<Stage*> waiting = unpassed({after, length});
+  std::erase_if(waiting, [](const Stage* stage) { return *stage != Stage::waiting; });
+  if (waiting.size() > 1) {
+    *waiting.front() = Stage::counted;
   } else {
-    std::ranges::fill(stages, Stage::passed);
+    set_unpassed({after, length}, Stage::passed);
   }
 }
 

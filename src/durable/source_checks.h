@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <unordered_map>
+#include <vector>
 
 #include "base/per_process.h"
 #include "taketurns/stream.h"
@@ -38,7 +39,8 @@ class SourceChecks {
   void on_digested(uint64_t before, uint64_t length, uint64_t after);
 
  private:
-  auto unpassed(const Awaited::key_type& bytes);
+  std::vector<Stage*> unpassed(const Awaited::key_type& bytes);
+  void set_unpassed(const Awaited::key_type& bytes, Stage stage) noexcept;
 
   const uint64_t forks_ = forks_so_far;
   std::mutex mutex_;
