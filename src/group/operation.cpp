@@ -229,6 +229,10 @@ void Operation::notify(std::function<void()> action) const {
   state_->attach([action = std::move(action)] { collective::Places(collective::Places::Groups()).fill(action); });
 }
 
+void Operation::await_due_callbacks() const {
+  if (const auto endpoint = state_->group_->endpoint.lock()) endpoint->deliveries().await_listed();
+}
+
 void Operation::State::attach(std::function<void()> action) {
   if (is_done()) return action();
   group_->home.require_current();

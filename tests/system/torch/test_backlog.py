@@ -1,5 +1,8 @@
 """The work for a call does not grow with the number of calls that wait for a late rank."""
 
+import os
+import random
+
 import pytest
 import ranks
 import torch
@@ -35,6 +38,26 @@ def post_behind_a_late_rank(beside_receives):
         dist.send(torch.ones(2), 1 - rank)
     torch.futures.wait_all(futures)
     dist.destroy_process_group()
+
+
+def receive_before_barriers():
+    """On one core, a barrier can end before its caller goes on, and before the receive's end has been noted."""
+    os.sched_setaffinity(0, [random.choice(sorted(os.sched_getaffinity(0)))])
+    dist.init_process_group("taketurns")
+    for step in range(1, 3000):
+        if dist.get_rank() == 0:
+            work = dist.irecv(strided := torch.zeros(4)[::2], 1)
+            dist.barrier()
+            assert strided.tolist() == [step, step]
+            work.wait()
+        else:
+            dist.send(torch.full([2], float(step)), 0)
+            dist.barrier()
+    dist.destroy_process_group()
+
+
+def test_a_barrier_puts_earlier_messages_in_place():
+    ranks.run(receive_before_barriers, 2)
 
 
 @pytest.mark.parametrize("beside_receives", [False, True])

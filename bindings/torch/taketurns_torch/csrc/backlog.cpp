@@ -16,15 +16,18 @@ void Backlog::add(Task& task) {
   }
   unsettled_.insert(entry);
   due_.emplace(task.stamp(), task.number());
-  const bool has_messages = unfinished_.size() > due_.size();
   for (const Buffers::Use& use : task.buffers().uses()) {
     if (use.is_staged() && !use.is_written()) continue;  // It has been copied already.
     auto& index = use.is_staged() ? staged_outputs_ : use.is_written() ? outputs_in_place_ : inputs_in_place_;
     index.add(task.number(), use.footprint);
   }
+}
+
+void Backlog::catch_up_with(const Task& ended) const {
+  std::unique_lock lock(mutex_);
+  const bool has_messages = unfinished_.size() > due_.size();
   lock.unlock();
-  // Notices run in order, so the barrier is then done only once those of earlier messages have run.
-  if (task.is_barrier() && has_messages) task.operation().notify([] {});
+  if (has_messages) ended.operation().await_due_callbacks();
 }
 
 void Backlog::add_future(Task& task) {

@@ -33,6 +33,8 @@ class Backlog : public std::enable_shared_from_this<Backlog> {
   /// Those that share memory with the buffers in a way that the Group does not order: one of the two writes it, and one
   /// reaches it through a staging tensor.
   Tasks prerequisites_of(const Buffers& buffers) const;
+  /// Another thread notes the ends of messages. This waits until it has noted those that ended before this task.
+  void catch_up_with(const Task& ended) const;
   /// Among the collectives and the messages that have ended, the first by Task::stamp() that is wanted.
   std::shared_ptr<Task> first_due(const std::function<bool(Task&)>& is_wanted, uint64_t below_stamp = UINT64_MAX) const;
 

@@ -287,6 +287,7 @@ void Task::complete_future() {
 // That includes what earlier callbacks have started since. A callback's own barrier cannot wait for callbacks.
 std::shared_ptr<Task> Task::obstacle() const {
   if (is_from_callback_ || failure()) return nullptr;
+  group_->backlog().catch_up_with(*this);
   return group_->backlog().first_due([](Task& task) { return !task.is_held() || task.has_followers(); }, stamp_);
 }
 

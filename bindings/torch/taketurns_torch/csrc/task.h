@@ -28,7 +28,6 @@ class Task : public std::enable_shared_from_this<Task> {
   static uint64_t last_number();
   /// See Callback::stamp_now().
   uint64_t stamp() const { return stamp_; }
-  bool is_barrier() const { return kind_ == Kind::barrier; }
   bool is_collective() const { return kind_ == Kind::collective || kind_ == Kind::barrier; }
   bool is_receive() const { return kind_ == Kind::receive; }
   bool is_from_callback() const { return is_from_callback_; }
