@@ -11,8 +11,9 @@ using namespace std::chrono_literals;
 
 Duration time_of(const Burst& burst) { return burst.end - burst.start; }
 
+// With no jitter at all, the phase of their packets decides which flow a full queue drops, and so their shares.
 TEST(SimulatedTcp, FillsTheBufferAndTheLinkAndSharesIt) {
-  const std::string restless = R"(
+  const std::string restless = R"(delay_jitter = "10us"
 [[job]]
 name = "job"
 count = 2
@@ -22,10 +23,13 @@ compute = "0ms"
 burst = "50MB"
 )";
   for (const LabPolicy policy : {LabPolicy::tcp_cubic, LabPolicy::tcp_reno}) {
-    const Playback played = play(two_switches("6s", restless, {.policy = policy}));
-    EXPECT_GT(played.ports[0].overflowed, 0U);
-    EXPECT_LT(played.ports[0].overflowed, played.ports[0].packets / 50);
-    for (const JobId job : {0, 1}) EXPECT_NEAR(bursts_of(played.run.bursts, job).size(), 6, 2);
+    for (const uint64_t seed : {101, 102, 103}) {
+      const Playback played = play(two_switches("24s", restless, {.policy = policy, .seed = seed}));
+      EXPECT_GT(played.ports[0].overflowed, 0U);
+      EXPECT_LT(played.ports[0].overflowed, played.ports[0].packets / 50);
+      EXPECT_GE(played.run.bursts.size(), 46U);
+      for (const JobId job : {0, 1}) EXPECT_NEAR(bursts_of(played.run.bursts, job).size(), 24, 8) << seed;
+    }
   }
   EXPECT_THROW(play(two_switches("1s", pair_jobs(1), {.policy = LabPolicy::tcp_bbr})), Error);
 }
