@@ -19,7 +19,6 @@ struct Holds {
   std::mutex mutex;
   std::vector<Hold*> active;
   std::atomic<bool> has_any = false;
-  uint64_t slow_callbacks = 0;  // Those of the calls up to this one have been waited for in vain.
 };
 
 }  // namespace
@@ -64,11 +63,9 @@ bool Hold::is_patient_with_callbacks() {
 }
 
 bool Hold::awaits_callbacks_of(Task& ended) {
-  uint64_t& slow_callbacks = per_process<Holds>().slow_callbacks;
-  if (!ended.has_future() || ended.number() <= slow_callbacks || ended.is_held() || ended.is_finished()) return false;
-  if (is_patient_with_callbacks()) return true;
-  slow_callbacks = ended.number();
-  return false;
+  if (!ended.has_future() || ended.has_slow_callbacks || ended.is_held() || ended.is_finished()) return false;
+  ended.has_slow_callbacks = !is_patient_with_callbacks();
+  return !ended.has_slow_callbacks;
 }
 
 bool Hold::awaits_callbacks_of_messages() {

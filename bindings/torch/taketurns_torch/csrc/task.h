@@ -83,6 +83,8 @@ class Task : public std::enable_shared_from_this<Task> {
   /// The Completer's queue for its future.
   const void* queue() const { return group_->queue_for(is_from_callback_ && is_collective()); }
 
+  bool has_slow_callbacks = false;  ///< A Hold has waited for them in vain. Only the main thread uses this.
+
  private:
   /// A method for a Completer, and its queue.
   struct Step {
