@@ -55,3 +55,31 @@ ones are polls.
 A test that skips itself on CI's machine checks nothing, and nobody saw those within a pytest file. Every check now writes a JUnit report, and `.ci/skips` fails on a skip that
 its short list lacks. A rule that each test must run in some build would have needed no list, but it would have let all of a build's tests be skipped.
 The list allows skips for a few kernel features, since CI's kernel is not ours to choose.
+
+# Shortening it again
+
+## The problem
+
+By release 0.5, CI took 33 to 40 minutes again. Most of its work was parsing the same headers, importing PyTorch and linting.
+
+## What changed
+
+The machine's 32 processors are hyperthreads, so a second of CPU time is worth less while all are busy.
+
+| Change | Gain by itself |
+| --- | --- |
+| Each folder is compiled as one unit. | A cold `make build` on 16 processors took 49 to 59 s, against 117 to 131 s, in three runs by turns on a quiet machine. Its CPU time fell to a third. |
+| The tests' own code is compiled with `-Og`, but for the searches. | One folder took 6.4 s against 10.7, and 14.4 against 22.0 with sanitizers. `-O0` took 5.9 and 12.2, but would slow the loops of real-time tests. Precompiled headers went. |
+| PyTorch's ranks are forked. | About 480 tests take 850 s of CPU for each version, where 0.5's took about 1,800. Each running rank has a template of its own, so ranks still differ in addresses and hashes. |
+| clang-tidy 22 | One file took about 3 s against 7 to 10. It keeps every check but `readability-redundant-member-init`, which now objects to the `{}` that users' compilers need. |
+| The wheel's compiler lies outside the checkout. | ccache had rewritten the paths of its headers for each build folder, and missed. Each of three wheels took 155 s of CPU against 755. |
+| Each check starts once what it needs is built, and the steady reproducers are on CTest's schedule. | The real-time tests and reproducers take five minutes together, beside all the rest. |
+
+With these, a fresh clone took 1,116 s beside other work, with Debian's and conda-forge's packages already downloaded. Its checks used 26,000 s of CPU, of which the simulated tests took 6,400 with sanitizers and 3,400 without.
+The last 130 s were two tests of training styles under the sanitizers. Like their neighbours, those now run only without.
+
+## Wrong guesses
+
+- **A clash of names in a unit would be a compiler's error.** A constant in one file's anonymous namespace hid a header's in the later files, and six tests failed with the other value.
+  `tools/check-units.py` now asks clang-query for every use of another file's private name. It found no other case.
+- **Idle priority would do for all that bears a busy machine.** The longest tests then crawl beside 80 others, and end last.

@@ -28,7 +28,7 @@ burst = "50MB"
       EXPECT_GT(played.ports[0].overflowed, 0U);
       EXPECT_LT(played.ports[0].overflowed, played.ports[0].packets / 50);
       EXPECT_GE(played.run.bursts.size(), 46U);
-      for (const JobId job : {0, 1}) EXPECT_NEAR(bursts_of(played.run.bursts, job).size(), 24, 8) << seed;
+      for (const JobId job : {0, 1}) EXPECT_NEAR(bursts_of(played.run.bursts, job).size(), 24, 6) << seed;
     }
   }
   EXPECT_THROW(play(two_switches("1s", pair_jobs(1), {.policy = LabPolicy::tcp_bbr})), Error);
