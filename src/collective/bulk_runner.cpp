@@ -1,11 +1,6 @@
 #include "collective/bulk_runner.h"
 
 #include <algorithm>
-#include <cassert>
-#include <cstring>
-#include <utility>
-
-#include "base/streaming_copy.h"
 
 namespace taketurns::collective {
 namespace {
@@ -17,8 +12,6 @@ constexpr size_t kStagedAhead = 4;
 constexpr size_t kMaxTasks = 32;
 /// A rank's own block is copied only with fewer tasks than this, so that it fills the gaps in the network's work.
 constexpr size_t kMaxTasksForCopy = 2;
-/// An own block of more chunks than this would not stay in the core's cache, so its copy bypasses the cache.
-constexpr size_t kMaxCachedChunks = 2;
 /// What a peer sends before its buffers are posted must be copied once more. Through shared memory there is no long
 /// round trip to cover, so a peer that calls first sends only enough to start the pipeline.
 constexpr Bytes kSharedMemoryWindow{kChunkSize};
@@ -39,67 +32,23 @@ BulkRunner::BulkRunner(Environment& environment, const Roster& roster, std::stri
                              },
                          .dealer = dealer}) {}
 
-void BulkRunner::start(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology) {
-  assert(is_done() && in_flight_ == 0 && tasks_.empty());
-  steps_ = plan.steps;
-  kernel_ = kernel;
-  budget_ = plan.budget;
-  is_on_one_host_ = topology.host_count() == 1;
-  may_receive_ = has_written_ = false;
-  progress_.assign(steps_.size(), {});
-  dependents_.clear();
-  links_.clear();
-  pending_peers_.clear();
-  unfinished_ = steps_.size();
-  first_unfinished_ = scratch_horizon_ = scratch_ahead_ = 0;
-  for (int number = 0; number < std::ssize(steps_); ++number) {
-    const BulkStep& step = steps_[number];
-    int& waits = progress_[number].waits;
-    waits = static_cast<int>(step.needs.size()) + (step.takes_new_buffer() ? 1 : 0);
-    if (step.kind == Kind::copy && waits == 0) own_copies_.push_back(number);
+void BulkRunner::start(BulkRun& run) {
+  runs_.push_back(&run);
+  wanting_.push_back(&run);
+  if (!run.flows_.empty()) sending_.push_back(&run);
+  for (int number = 0; number < std::ssize(run.steps_); ++number) {
+    const Item item{&run, number};
+    const BulkStep& step = item.step();
+    if (step.kind == Kind::copy && item.progress().waits == 0) own_copies_.push_back(item);
     if (step.kind != Kind::send && step.kind != Kind::receive) continue;
     Link& link = links_[step.peer];
-    (step.kind == Kind::send ? link.sends : link.receives).steps.push_back(number);
+    (step.kind == Kind::send ? link.sends : link.receives).items.push_back(item);
     mark(step.peer);
-    if (step.kind != Kind::send) continue;
-    ++unfinished_sends_;
-    link.is_metered = budget_ != BulkPlan::kNoBudget && topology.is_remote(step.peer);
-    if (!link.is_metered) continue;
-    ++waits;
-    unbudgeted_.push_back(number);
-  }
-  for (auto number = static_cast<int>(steps_.size()); number-- > 0;) {
-    for (const int needed : steps_[number].needs) {
-      assert(needed < number);
-      ++progress_[needed].readers;
-      dependents_.push_back(
-          {number, std::exchange(progress_[needed].first_dependent, static_cast<int>(dependents_.size()))});
-    }
-  }
-  bypasses_cache_ = own_copies_.size() > kMaxCachedChunks;
-  divide_bid(plan, topology);
-}
-
-// A flow's part is that of the bytes that are in flight. Under a budget, only some flows are at a time.
-void BulkRunner::divide_bid(const BulkPlan& plan, const Topology& topology) {
-  const auto bytes_of = [this](const Link& link) {
-    double bytes = 0;
-    for (const int number : link.sends.steps) bytes += static_cast<double>(steps_[number].size);
-    return bytes;
-  };
-  double total = 0;
-  for (const auto& [peer, link] : links_) total += topology.is_remote(peer) ? bytes_of(link) : 0;
-  for (auto& [peer, link] : links_) {
-    if (!topology.is_remote(peer) || link.sends.steps.empty()) continue;
-    const auto chunk = static_cast<double>(steps_[link.sends.steps[0]].size);
-    const double part = std::max(bytes_of(link) / total, chunk / (chunk + static_cast<double>(plan.budget)));
-    link.split = plan.split;
-    (plan.sends_side_by_side ? link.split.part : link.split.bid) *= part;
   }
 }
 
-void BulkRunner::allow_receiving() {
-  if (!std::exchange(may_receive_, true)) review_links();
+void BulkRunner::allow_receiving(BulkRun& run) {
+  if (!std::exchange(run.may_receive_, true)) review_links();
 }
 
 void BulkRunner::review_links() {
@@ -112,10 +61,9 @@ void BulkRunner::mark(int peer) {
 }
 
 void BulkRunner::advance() {
-  environment_.local_events += is_on_one_host_ && width() == 1 ? 1 : 0;
   for (;;) {
     grant_scratch();
-    grant_budget();
+    grant_sending();
     if (pending_peers_.empty()) break;
     const int peer = pending_peers_.front();
     pending_peers_.pop_front();
@@ -123,164 +71,156 @@ void BulkRunner::advance() {
     link.is_pending = false;
     receive_chunks(peer, link);
     send_chunks(peer, link);
+    if (link.sends.items.empty() && link.receives.items.empty() && !link.is_pending) links_.erase(peer);
   }
   start_tasks(ready_tasks_, kMaxTasks * width());
   start_tasks(own_copies_, kMaxTasksForCopy * width());
 }
 
-void BulkRunner::release(int step) {
-  if (--progress_[step].waits > 0) return;
-  const Kind kind = steps_[step].kind;
-  kind == Kind::send || kind == Kind::receive ? mark(steps_[step].peer) : ready_tasks_.push_back(step);
+void BulkRunner::release(Item item) {
+  if (--item.progress().waits > 0) return;
+  const BulkStep& step = item.step();
+  step.kind == Kind::send || step.kind == Kind::receive ? mark(step.peer) : ready_tasks_.push_back(item);
 }
 
-void BulkRunner::finish(int step) {
-  progress_[step].is_done = true;
-  --unfinished_;
-  has_written_ |= !steps_[step].to.empty() && (steps_[step].kind == Kind::receive || !steps_[step].needs.empty());
-  for (const int needed : steps_[step].needs) {
-    if (--progress_[needed].readers == 0) progress_[needed].buffer.reset();
+void BulkRunner::finish(Item item) {
+  BulkRun& run = *item.run;
+  const BulkStep& step = item.step();
+  item.progress().is_done = true;
+  --run.unfinished_;
+  run.unfinished_sends_ -= step.kind == Kind::send ? 1 : 0;
+  run.has_written_ |= !step.to.empty() && (step.kind == Kind::receive || !step.needs.empty());
+  has_news_ |= step.kind == Kind::send ? run.is_done() : run.has_result();
+  for (const int needed : step.needs) {
+    if (--run.progress_[needed].readers == 0) run.progress_[needed].buffer.reset();
   }
-  for (int entry = progress_[step].first_dependent; entry != kNoStep; entry = dependents_[entry].next)
-    release(dependents_[entry].step);
+  for (int entry = item.progress().first_dependent; entry != kNoStep; entry = run.dependents_[entry].next)
+    release({&run, run.dependents_[entry].step});
+  for (size_t& first = run.first_unfinished_; first < run.steps_.size() && run.progress_[first].is_done; ++first)
+    scratch_ahead_ -= run.scratch_of(first);
+  if (!run.is_done()) return;
+  std::erase(runs_, &run);
+  std::erase(wanting_, &run);
 }
 
 void BulkRunner::grant_scratch() {
-  const auto scratch_of = [this](size_t step) { return steps_[step].takes_new_buffer() ? steps_[step].size : 0; };
-  for (; first_unfinished_ < steps_.size() && progress_[first_unfinished_].is_done; ++first_unfinished_)
-    scratch_ahead_ -= scratch_of(first_unfinished_);
-  for (; scratch_horizon_ < steps_.size(); ++scratch_horizon_) {
-    const size_t size = scratch_of(scratch_horizon_);
-    if (size == 0) continue;
-    if (scratch_ahead_ + size > kMaxScratchAhead && steps_[scratch_horizon_].round > steps_[first_unfinished_].round)
-      return;
-    scratch_ahead_ += size;
-    release(static_cast<int>(scratch_horizon_));
+  for (; !wanting_.empty(); wanting_.pop_front()) {
+    BulkRun& run = *wanting_.front();
+    for (size_t& next = run.scratch_horizon_; next < run.steps_.size(); ++next) {
+      const size_t size = run.scratch_of(next);
+      if (size == 0) continue;
+      const bool is_earliest =
+          &run == runs_.front() && run.steps_[next].round <= run.steps_[run.first_unfinished_].round;
+      if (scratch_ahead_ + size > kMaxScratchAhead && !is_earliest) return;
+      scratch_ahead_ += size;
+      release({&run, static_cast<int>(next)});
+    }
   }
 }
 
-void BulkRunner::grant_budget() {
-  for (; !unbudgeted_.empty() && in_flight_ < budget_; unbudgeted_.pop_front()) {
-    in_flight_ += steps_[unbudgeted_.front()].size;
-    release(unbudgeted_.front());
+void BulkRunner::grant_sending() {
+  for (; allowed_to_send_ < sending_.size(); ++allowed_to_send_) {
+    BulkRun& run = *sending_[allowed_to_send_];
+    if (allowed_to_send_ > 0 && !run.has_same_flows(*sending_.front())) break;
+    run.may_send_ = true;
+    for (const auto& [peer, split] : run.flows_) mark(peer);
+  }
+  if (sending_.empty()) return;
+  for (BulkRun& run = *sending_.front(); !run.unbudgeted_.empty() && run.in_flight_ < run.budget_;
+       run.unbudgeted_.pop_front()) {
+    run.in_flight_ += run.steps_[run.unbudgeted_.front()].size;
+    release({&run, run.unbudgeted_.front()});
   }
 }
 
 // A closed link is done with a message at once, so the acknowledgements are looked at last.
 void BulkRunner::send_chunks(int peer, Link& link) {
   Queue& queue = link.sends;
-  for (; queue.begun < queue.steps.size() && progress_[queue.steps[queue.begun]].waits == 0; ++queue.begun) {
-    const Piece& piece = steps_[queue.steps[queue.begun]].from[0];
-    channels_.send(peer,
-                   {{address_of(piece), piece.size}, piece.is_scratch() ? progress_[piece.maker].buffer : nullptr},
-                   link.split);
+  for (; queue.begun < queue.items.size() && queue.items[queue.begun].progress().waits == 0; ++queue.begun) {
+    const BulkRun& run = *queue.items[queue.begun].run;
+    const auto flow = run.flows_.find(peer);
+    if (flow != run.flows_.end() && !run.may_send_) break;
+    const Piece& piece = queue.items[queue.begun].step().from[0];
+    channels_.send(
+        peer, {{run.address_of(piece), piece.size}, piece.is_scratch() ? run.progress_[piece.maker].buffer : nullptr},
+        flow != run.flows_.end() ? flow->second : FlowSplit());
   }
-  const uint64_t earlier = channels_.messages_sent(peer) - queue.begun;
-  for (; queue.done < queue.begun && channels_.is_done_with(peer, earlier + queue.done + 1); ++queue.done) {
-    if (link.is_metered) in_flight_ -= steps_[queue.steps[queue.done]].size;
-    --unfinished_sends_;
-    finish(queue.steps[queue.done]);
+  for (; queue.begun > 0 && channels_.is_done_with(peer, channels_.messages_sent(peer) - queue.begun + 1);
+       --queue.begun) {
+    const Item item = queue.items.front();
+    queue.items.pop_front();
+    if (BulkRun& run = *item.run; run.flows_.contains(peer)) {
+      if (run.budget_ != BulkPlan::kNoBudget) run.in_flight_ -= item.step().size;
+      if (--run.unfinished_remote_sends_ == 0) allowed_to_send_ -= std::erase(sending_, &run);
+    }
+    finish(item);
   }
 }
 
 void BulkRunner::post_buffers(int peer, Link& link) {
-  for (Queue& queue = link.receives; queue.begun < queue.steps.size(); ++queue.begun) {
-    const BulkStep& step = steps_[queue.steps[queue.begun]];
-    Progress& progress = progress_[queue.steps[queue.begun]];
+  for (Queue& queue = link.receives; queue.begun < queue.items.size(); ++queue.begun) {
+    const Item item = queue.items[queue.begun];
+    const BulkStep& step = item.step();
     if (step.to.empty()) {
-      if (progress.waits > 0 || link.staged >= kStagedAhead * width()) return;
-      progress.buffer = environment_.chunks.take(step.size);
+      if (item.progress().waits > 0 || link.staged >= kStagedAhead * width()) return;
+      item.progress().buffer = environment_.chunks.take(step.size);
       ++link.staged;
-    } else if (!may_receive_) {
+    } else if (!item.run->may_receive_) {
       return;
     }
-    channels_.post(peer, {destination_of(queue.steps[queue.begun]), step.size});
+    channels_.post(peer, {item.run->destination_of(item.number), step.size});
   }
 }
 
 void BulkRunner::receive_chunks(int peer, Link& link) {
-  for (Queue& queue = link.receives; queue.done < queue.steps.size(); ++queue.done) {
+  for (Queue& queue = link.receives; !queue.items.empty(); --queue.begun) {
     post_buffers(peer, link);
-    if (!may_receive_ || queue.done == queue.begun) return;
+    const Item item = queue.items.front();
+    if (!item.run->may_receive_ || queue.begun == 0) return;
     const std::optional<Message> message = channels_.receive(peer);
     if (!message) return;
-    const BulkStep& step = steps_[queue.steps[queue.done]];
-    if (message->payload.bytes.size() != step.size)
+    if (message->payload.bytes.size() != item.step().size)
       throw Error(ErrorCode::incompatible, "a peer sent a chunk that does not fit the operation");
-    if (message->payload.bytes.data() != destination_of(queue.steps[queue.done]))
+    if (message->payload.bytes.data() != item.run->destination_of(item.number))
       throw Error(ErrorCode::system, "a chunk did not arrive in the buffer that was posted for it");
-    if (step.to.empty()) --link.staged;
+    if (item.step().to.empty()) --link.staged;
     channels_.commit(peer);
-    finish(queue.steps[queue.done]);
+    queue.items.pop_front();
+    finish(item);
   }
 }
 
-void BulkRunner::start_tasks(std::deque<int>& ready, size_t limit) {
+void BulkRunner::start_tasks(std::deque<Item>& ready, size_t limit) {
   for (; !ready.empty() && tasks_.size() < limit; ready.pop_front()) {
-    const int number = ready.front();
-    if (const BulkStep& step = steps_[number]; step.to.empty()) {
-      progress_[number].buffer =
-          step.takes_new_buffer() ? environment_.chunks.take(step.size) : progress_[step.left].buffer;
+    const Item item = ready.front();
+    const BulkStep& step = item.step();
+    if (step.to.empty()) {
+      item.progress().buffer =
+          step.takes_new_buffer() ? environment_.chunks.take(step.size) : item.run->progress_[step.left].buffer;
     }
-    TaskHandle& handle = tasks_[number];
-    const auto run = [this, number] { work(number); };
-    const auto done = [this, number] {
-      tasks_.erase(number);
-      finish(number);
+    TaskHandle& handle = tasks_[item];
+    const auto run = [item] { item.run->work(item.number); };
+    const auto done = [this, item] {
+      tasks_.erase(item);
+      finish(item);
       on_change_();
     };
-    handle = dealer_ != nullptr ? dealer_->start_task(steps_[number].size, run, done)
-                                : environment_.transport.start_task(run, done);
-  }
-}
-
-std::byte* BulkRunner::destination_of(int receive) const {
-  return steps_[receive].to.empty() ? progress_[receive].buffer.get() : steps_[receive].to[0].memory;
-}
-
-std::byte* BulkRunner::address_of(const Piece& piece) const {
-  return piece.is_scratch() ? progress_[piece.maker].buffer.get() + piece.offset : piece.memory;
-}
-
-// This runs on any lane. Nothing that it reads changes before the step has finished.
-void BulkRunner::work(int number) const {
-  const BulkStep& step = steps_[number];
-  Input from;
-  Output to(progress_[number].buffer.get(), step.to.empty() ? step.size : 0);
-  auto next_from = step.from.begin();
-  auto next_to = step.to.begin();
-  const auto take = [this](auto& next) {
-    const Piece& piece = *next++;
-    return Output(address_of(piece), piece.size);
-  };
-  for (size_t offset = 0; offset < step.size;) {
-    if (from.empty()) from = take(next_from);
-    if (to.empty()) to = take(next_to);
-    const size_t size = std::min(from.size(), to.size());
-    if (step.kind == Kind::reduce) {
-      kernel_(to.data(), progress_[step.left].buffer.get() + offset, from.data(), size, step.operands);
-    } else if (bypasses_cache_ && !step.to.empty()) {
-      streaming_copy(from.first(size), to.data());
-    } else {
-      std::memcpy(to.data(), from.data(), size);
-    }
-    from = from.subspan(size);
-    to = to.subspan(size);
-    offset += size;
+    handle =
+        dealer_ != nullptr ? dealer_->start_task(step.size, run, done) : environment_.transport.start_task(run, done);
   }
 }
 
 bool BulkRunner::relocate_buffers(const Relocation& relocation) {
   const bool has_moved_bytes = channels_.relocate_buffers(relocation);
-  has_written_ |= has_moved_bytes;
+  const auto earliest = std::ranges::find(runs_, false, &BulkRun::has_result);
+  if (has_moved_bytes && earliest != runs_.end()) (*earliest)->has_written_ = true;
   return has_moved_bytes;
 }
 
 void BulkRunner::stop() {
   channels_.close_all();
   tasks_.clear();
-  steps_ = {};
-  progress_.clear();
+  runs_.clear();
   links_.clear();
 }
 

@@ -1,19 +1,23 @@
-// Carries out the large steps of one size class, for one collective at a time.
+// Carries out the large steps of one size class.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <map>
+#include <utility>
 
+#include "collective/bulk_run.h"
 #include "membership/channels.h"
 #include "membership/environment.h"
-#include "plan/bulk_plan.h"
-#include "plan/topology.h"
 
 namespace taketurns::collective {
 
 /// Each step runs as soon as those that it needs are done, so every plan is a pipeline. Chunks arrive straight in their
 /// destination if they have one. Reductions and local copies run as tasks on any lane.
+///
+/// Several collectives run at once. Each stream carries their chunks in the order of the calls, so a collective waits
+/// only for earlier ones. But one that needs other flows than the last sends to other hosts only once that has
+/// finished doing so, since more flows must not take more of a link.
 ///
 /// A destination may be posted while its old contents are still to be sent, as in an all-reduce in place. That is safe
 /// because a stream writes nothing into a buffer before an authentic packet of that message has arrived, and the plan
@@ -27,20 +31,16 @@ class BulkRunner {
   BulkRunner(Environment& environment, const Roster& roster, std::string kind, Dealer* dealer,
              std::function<void()> on_change);
 
-  /// The plan must last until it is done, or until stop().
-  void start(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology);
-  /// Until this is called, the runner sends but takes no data, since that could belong to another call.
-  void allow_receiving();
+  /// Runs must start in the order of their calls. Each must last until it is done, or until stop().
+  void start(BulkRun& run);
+  /// Until this is called, the run sends but takes no data, since that could belong to another call.
+  void allow_receiving(BulkRun& run);
   /// Does all that is possible now. Throws Error(incompatible).
   void advance();
-  /// Whether this rank's result is whole. Some of what it has to send may still be on its way.
-  bool has_result() const { return unfinished_ == unfinished_sends_; }
-  /// Whether no buffer is in use any more, too.
-  bool is_done() const { return unfinished_ == 0; }
-
+  /// Whether a run has come to hold its result, or to be done, since this was last asked.
+  bool take_news() { return std::exchange(has_news_, false); }
+  bool is_idle() const { return runs_.empty(); }
   bool has_tasks() const { return !tasks_.empty(); }
-  /// Whether some of what peers send, but not all, has reached the caller's memory.
-  bool has_part_of_result() const { return has_written_ && !has_result(); }
   /// As Channels::relocate_buffers().
   bool relocate_buffers(const Relocation& relocation);
 
@@ -52,25 +52,22 @@ class BulkRunner {
   /// Makes the next advance() look at every peer.
   void review_links();
 
+  size_t width() const { return dealer_ != nullptr ? dealer_->width() : 1; }
+
  private:
-  struct Progress {
-    int waits = 0;    // For steps that it needs, for scratch memory and for the budget.
-    int readers = 0;  // Unfinished steps that need this one.
-    int first_dependent = kNoStep;
-    bool is_done = false;
-    ChunkPool::Buffer buffer;
+  /// One step of one run.
+  struct Item {
+    const BulkStep& step() const { return run->steps_[number]; }
+    BulkRun::Progress& progress() const { return run->progress_[number]; }
+    auto operator<=>(const Item&) const = default;
+
+    BulkRun* run;
+    int number;
   };
 
-  /// An entry in a step's list of those that need it.
-  struct Dependent {
-    int step;
-    int next;
-  };
-
-  /// The steps of one stream, in order. Those from `done` up to `begun` have been queued or posted.
+  /// The unfinished steps of one stream, in order. The first `begun` have been queued or posted.
   struct Queue {
-    std::vector<int> steps;
-    size_t done = 0;
+    std::deque<Item> items;
     size_t begun = 0;
   };
 
@@ -78,54 +75,37 @@ class BulkRunner {
     Queue sends;
     Queue receives;
     size_t staged = 0;  // So many of the posted buffers are scratch buffers.
-    FlowSplit split;
-    bool is_metered = false;
     bool is_pending = false;
   };
 
-  void divide_bid(const BulkPlan& plan, const Topology& topology);
   void mark(int peer);
-  void release(int step);
-  void finish(int step);
+  void release(Item item);
+  void finish(Item item);
   void grant_scratch();
-  void grant_budget();
-  size_t width() const { return dealer_ != nullptr ? dealer_->width() : 1; }
+  void grant_sending();
   void send_chunks(int peer, Link& link);
   void post_buffers(int peer, Link& link);
   void receive_chunks(int peer, Link& link);
-  void start_tasks(std::deque<int>& ready, size_t limit);
-  std::byte* destination_of(int receive) const;
-  std::byte* address_of(const Piece& piece) const;
-  void work(int number) const;
+  void start_tasks(std::deque<Item>& ready, size_t limit);
 
   Environment& environment_;
   Dealer* const dealer_;  // Null if all stays on this shard.
   std::function<void()> on_change_;
 
-  std::span<const BulkStep> steps_;
-  ReduceKernel kernel_ = nullptr;
-  bool is_on_one_host_ = false;
-  bool may_receive_ = false;
-  bool has_written_ = false;
-  std::vector<Progress> progress_;  // By step.
-  std::vector<Dependent> dependents_;
-  size_t unfinished_ = 0;
-  size_t unfinished_sends_ = 0;
+  // These three lists are in the order of the calls.
+  std::deque<BulkRun*> runs_;     // Those that are not done.
+  std::deque<BulkRun*> wanting_;  // Those with steps that may not take scratch buffers yet.
+  std::deque<BulkRun*> sending_;  // Those with unfinished sends to other hosts.
+  size_t allowed_to_send_ = 0;    // Of the last, from the first on.
+  size_t scratch_ahead_ = 0;      // What the steps from each run's first unfinished one on take.
+  bool has_news_ = false;
   std::map<int, Link> links_;
   std::deque<int> pending_peers_;
 
-  size_t first_unfinished_ = 0;
-  size_t scratch_horizon_ = 0;  // Steps before this may take scratch buffers.
-  size_t scratch_ahead_ = 0;    // What those from the first unfinished one on take.
-  std::deque<int> unbudgeted_;
-  size_t budget_ = 0;
-  size_t in_flight_ = 0;
-
-  std::deque<int> ready_tasks_;
-  std::deque<int> own_copies_;  // Nothing waits for these.
-  bool bypasses_cache_ = false;
-  std::map<int, TaskHandle> tasks_;
-  Channels channels_;  // Last, so that its streams are destroyed before the buffers that are posted to them.
+  std::deque<Item> ready_tasks_;
+  std::deque<Item> own_copies_;  // Nothing waits for these.
+  std::map<Item, TaskHandle> tasks_;
+  Channels channels_;
 };
 
 }  // namespace taketurns::collective

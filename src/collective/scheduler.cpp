@@ -24,6 +24,13 @@ const Footprint& Scheduler::Collective::footprint() {
   return *cached_footprint;
 }
 
+bool Scheduler::Collective::holds_result() const {
+  for (size_t index = 0; index < kSizeClasses; ++index) {
+    if (bulk_left[index] && (!runs[index] || !runs[index]->has_result())) return false;
+  }
+  return true;
+}
+
 /// A failure empties the lists of collectives, so it is raised only after the stack has unwound.
 template <class Action>
 void Scheduler::guarded(Action action) {
@@ -38,22 +45,22 @@ void Scheduler::guarded(Action action) {
 template <class Action>
 void Scheduler::for_each_channels(Action action) {
   action(eager_.channels());
-  for (const SizeClass& size_class : size_classes_) {
-    action(size_class.runner->channels());
-    size_class.runner->review_links();
+  for (const auto& runner : runners_) {
+    action(runner->channels());
+    runner->review_links();
   }
 }
 
 Scheduler::Scheduler(Environment& environment, Membership& membership, std::function<void()> on_change)
-    : transport_(environment.transport),
-      lobby_(environment.lobby),
+    : environment_(environment),
+      transport_(environment.transport),
       rank_(membership.roster().rank),
       membership_(membership),
       on_change_(std::move(on_change)),
       survey_(environment, membership.roster()),
       eager_(membership,
-             [this, &environment](int peer) {
-               environment.local_events += expects_message_soon() ? 1 : 0;
+             [this](int peer) {
+               environment_.local_events += expects_message_soon() ? 1 : 0;
                guarded([&] {
                  eager_.read(peer);
                  advance();
@@ -63,9 +70,8 @@ Scheduler::Scheduler(Environment& environment, Membership& membership, std::func
   for (size_t index = 0; index < kSizeClasses; ++index) {
     // The smallest transfers would be over before another shard had woken.
     Dealer* const dealer = index > 0 ? environment.dealer : nullptr;
-    size_classes_[index].runner =
-        std::make_unique<BulkRunner>(environment, membership.roster(), fmt::format("bulk{}", index), dealer,
-                                     [this, index] { on_bulk_change(index); });
+    runners_[index] = std::make_unique<BulkRunner>(environment, membership.roster(), fmt::format("bulk{}", index),
+                                                   dealer, [this, index] { on_bulk_change(index); });
   }
 }
 
@@ -86,19 +92,29 @@ bool Scheduler::expects_message_soon() const {
          active_.front().bulk_left.none();
 }
 
-// This runs for every chunk, so it looks at the other collectives only when this one's steps are done.
+// This runs for every chunk, so it looks at the other collectives only when one's steps are done.
 void Scheduler::on_bulk_change(size_t size_class) {
   guarded([&] {
-    const auto& [runner, owner] = size_classes_[size_class];
-    if (owner == nullptr) return;
+    BulkRunner& runner = *runners_[size_class];
+    const bool has_news = runner.take_news();
+    if (runner.is_idle() && !has_news) return;
     last_bulk_change_ = transport_.awake();
-    runner->advance();
-    if (owner->state == Collective::State::closing ? runner->is_done() : runner->has_result()) advance();
+    environment_.local_events += layout_->topology().host_count() == 1 && runner.width() == 1 ? 1 : 0;
+    runner.advance();
+    if (runner.take_news() || has_news) advance();
   });
 }
 
-// A collective depends only on earlier ones, so one pass in order does all that is possible.
+// Starting one collective's large steps can bring an earlier one's to their end.
 void Scheduler::advance() {
+  do {
+    pass();
+  } while (std::ranges::count_if(runners_, [](const auto& runner) { return runner->take_news(); }) > 0);
+  check_oldest();
+}
+
+// A collective depends only on earlier ones, so one pass in order does all that is possible.
+void Scheduler::pass() {
   Earlier earlier;
   for (auto collective = active_.begin();;) {
     if (collective == active_.end()) {
@@ -111,12 +127,14 @@ void Scheduler::advance() {
       collective = active_.begin();
       continue;
     }
-    earlier.bulk_left |= collective->bulk_left;
+    for (size_t index = 0; index < kSizeClasses; ++index) {
+      if (collective->bulk_left[index] && !collective->runs[index]) earlier.unstarted.set(index);
+    }
+    if (!collective->eager.is_verified()) earlier.unverified |= collective->bulk_left;
     earlier.eager_running += collective->state == Collective::State::running ? 1 : 0;
     const bool rest_is_blocked = earlier.eager_running >= kMaxEagerRunning && collective->sequence >= started_;
     collective = rest_is_blocked ? active_.end() : std::next(collective);
   }
-  check_oldest();
 }
 
 bool Scheduler::admit() {
@@ -155,40 +173,32 @@ bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
   if (collective.state == State::running && eager_.has_run_steps(collective.eager))
     collective.state = State::eager_done;
   for (size_t index = 0; index < kSizeClasses; ++index) {
-    if (collective.bulk_left[index] && !earlier.bulk_left[index]) advance_bulk(collective, index);
+    if (collective.bulk_left[index] && !earlier.unstarted[index]) advance_bulk(collective, index, earlier);
   }
   if (collective.state == State::eager_done && may_close(collective)) collective.state = State::closing;
   return collective.state == State::closing && eager_.pass_barrier(collective.eager) && collective.bulk_left.none() &&
          !is_abandoned(collective);
 }
 
-bool Scheduler::holds_result(const Collective& collective) const {
-  for (size_t index = 0; index < kSizeClasses; ++index) {
-    const auto& [runner, owner] = size_classes_[index];
-    if (collective.bulk_left[index] && (owner != &collective || !runner->has_result())) return false;
-  }
-  return true;
-}
-
 // A barrier need not wait for its signatures, since a rank that has made another call sends no token without them.
 bool Scheduler::may_close(const Collective& collective) const {
   const CallKind kind = collective.plan.call.kind;
   if (kind == CallKind::barrier) return true;
-  return collective.eager.is_verified() && holds_result(collective) &&
+  return collective.eager.is_verified() && collective.holds_result() &&
          (kind != CallKind::join || membership_.may_join());
 }
 
-void Scheduler::advance_bulk(Collective& collective, size_t size_class) {
-  auto& [runner, owner] = size_classes_[size_class];
-  if (owner == nullptr) {
-    owner = &collective;
-    runner->start(collective.plan.bulk[size_class], collective.plan.kernel, layout_->topology());
+void Scheduler::advance_bulk(Collective& collective, size_t size_class, const Earlier& earlier) {
+  BulkRunner& runner = *runners_[size_class];
+  std::unique_ptr<BulkRun>& run = collective.runs[size_class];
+  if (!run) {
+    run = std::make_unique<BulkRun>(collective.plan.bulk[size_class], collective.plan.kernel, layout_->topology());
+    runner.start(*run);
   }
-  assert(owner == &collective);
-  if (collective.eager.is_verified()) runner->allow_receiving();
-  runner->advance();
-  if (!runner->is_done()) return;
-  owner = nullptr;
+  if (collective.eager.is_verified() && !earlier.unverified[size_class]) runner.allow_receiving(*run);
+  runner.advance();
+  if (!run->is_done()) return;
+  run.reset();
   collective.bulk_left.reset(size_class);
 }
 
@@ -223,7 +233,7 @@ void Scheduler::check_deadline(const Collective& oldest) {
   const Time now = transport_.awake();
   if (!oldest_since_) next_reminder_ = oldest_since_.emplace(now) + kFirstReminder;
   if (now >= next_reminder_) {
-    next_reminder_ = now + lobby_.paced(kReminderInterval) + membership_.roster().transport.patience();
+    next_reminder_ = now + environment_.lobby.paced(kReminderInterval) + membership_.roster().transport.patience();
     eager_.remind(oldest.eager);
   }
   timer_.fire_by(next_reminder_);
@@ -300,10 +310,12 @@ bool Scheduler::is_held_up() {
   if (active_.empty()) return false;
   const Collective& oldest = active_.front();
   bool has_part = false;
-  for (const auto& [runner, owner] : size_classes_) {
-    if (owner == nullptr) continue;
-    if (runner->has_tasks() || (runner->has_part_of_result() && owner->plan.kernel != nullptr)) return false;
-    has_part |= runner->has_part_of_result();
+  if (std::ranges::any_of(runners_, &BulkRunner::has_tasks)) return false;
+  for (const Collective& collective : active_) {
+    if (std::ranges::none_of(collective.runs, [](const auto& run) { return run && run->has_part_of_result(); }))
+      continue;
+    if (collective.plan.kernel != nullptr) return false;
+    has_part = true;
   }
   if (!has_part && !oldest.eager.is_verified()) return true;
   membership_.inquire(oldest.sequence);
@@ -316,13 +328,13 @@ bool Scheduler::is_held_up() {
 bool Scheduler::relocate(const Relocation& relocation) {
   relocation.copy();
   bool is_arriving = false;
-  for (const SizeClass& size_class : size_classes_) is_arriving |= size_class.runner->relocate_buffers(relocation);
+  for (const auto& runner : runners_) is_arriving |= runner->relocate_buffers(relocation);
   if (is_arriving) {
-    for (const SizeClass& size_class : size_classes_) size_class.runner->relocate_buffers(relocation.reversed());
+    for (const auto& runner : runners_) runner->relocate_buffers(relocation.reversed());
     last_bulk_change_ = transport_.awake();
     return false;
   }
-  for (const SizeClass& size_class : size_classes_) size_class.runner->channels().relocate_messages(relocation);
+  for (const auto& runner : runners_) runner->channels().relocate_messages(relocation);
   for (Collectives* collectives : {&active_, &queued_}) {
     for (Collective& collective : *collectives) {
       collective.plan.relocate(relocation);
@@ -342,7 +354,7 @@ void Scheduler::stop(const Error& error) {
   finished_elsewhere_ = passed();
   failure_ = error;
   eager_.channels().close_all();
-  for (const SizeClass& size_class : size_classes_) size_class.runner->stop();
+  for (const auto& runner : runners_) runner->stop();
   active_.splice(active_.end(), queued_);
   for (const Collective& collective : std::exchange(active_, {})) {
     const bool is_whole = collective.state == Collective::State::closing && collective.sequence < finished_elsewhere_;

@@ -15,7 +15,7 @@ namespace taketurns::collective {
 
 /// Collectives end in the order of their calls. They run side by side, except that each waits for
 ///  - the earlier ones that write memory which it uses, or use memory which it writes,
-///  - the earlier ones with large steps in the same size class, and
+///  - the earlier ones with large steps in the same size class, wherever they need the same streams, and
 ///  - all earlier ones, if it is a barrier.
 /// Ranks need not agree on the first of these. A collective only ever waits for earlier ones, so the earliest one that
 /// is unfinished anywhere can always run on every rank.
@@ -73,22 +73,19 @@ class Scheduler {
     };
 
     const Footprint& footprint();
+    bool holds_result() const;
 
     uint64_t sequence;
     Plan plan;
     Completion completion;
     State state = State::blocked;
     std::bitset<kSizeClasses> bulk_left;
+    std::array<std::unique_ptr<BulkRun>, kSizeClasses> runs;  // Those that have started, and are not done.
     EagerExchange::Call eager;
     std::optional<Footprint> cached_footprint;
     uint64_t prerequisites = 0;  // It is blocked until so many have succeeded.
   };
   using Collectives = std::list<Collective>;
-
-  struct SizeClass {
-    std::unique_ptr<BulkRunner> runner;
-    const Collective* owner = nullptr;  // Whose steps the runner has.
-  };
 
   /// A rank that has left or died, and cannot have finished more collectives than this.
   struct Departure {
@@ -98,7 +95,8 @@ class Scheduler {
 
   /// What a pass over the collectives knows about those that it has left behind unfinished.
   struct Earlier {
-    std::bitset<kSizeClasses> bulk_left;
+    std::bitset<kSizeClasses> unstarted;   // Their large steps in these size classes have yet to start.
+    std::bitset<kSizeClasses> unverified;  // In these they may not receive yet.
     size_t eager_running = 0;
   };
 
@@ -109,19 +107,19 @@ class Scheduler {
   bool expects_message_soon() const;
   void on_bulk_change(size_t size_class);
   void advance();
+  void pass();
   bool admit();
   void find_prerequisite(Collectives::iterator collective);
   bool advance(Collective& collective, const Earlier& earlier);
-  void advance_bulk(Collective& collective, size_t size_class);
+  void advance_bulk(Collective& collective, size_t size_class, const Earlier& earlier);
   void succeed_oldest();
-  bool holds_result(const Collective& collective) const;
   bool is_abandoned(const Collective& collective) const;
   bool may_close(const Collective& collective) const;
   void check_oldest();
   void check_deadline(const Collective& oldest);
 
+  Environment& environment_;
   Core& transport_;
-  const Lobby& lobby_;
   int rank_;
   Membership& membership_;
   std::function<void()> on_change_;
@@ -130,7 +128,8 @@ class Scheduler {
   Collectives queued_;
   Collectives active_;  // Those that have sent their signatures.
   EagerExchange eager_;
-  std::array<SizeClass, kSizeClasses> size_classes_;
+  // These come after the collectives, so that their streams are destroyed before the buffers that are posted to them.
+  std::array<std::unique_ptr<BulkRunner>, kSizeClasses> runners_;
   DeadlineTimer timer_;
 
   uint64_t submitted_ = 0;

@@ -49,6 +49,41 @@ TEST(Cluster, GivesRightAnswersToLateRanksOnLossyPaths) {
   });
 }
 
+/// Every rank makes all the broadcasts at once, as ZeRO's optimizer does. Returns the time until the last has ended.
+Duration time_broadcasts(Cluster& cluster, const Cluster::Job& job, const std::vector<int>& roots, size_t size) {
+  std::map<std::pair<int, size_t>, std::vector<std::byte>> buffers;
+  const Time began = cluster.now();
+  size_t left = job.size() * roots.size();
+  for (int rank = 0; rank < std::ssize(job); ++rank) {
+    for (size_t call = 0; call < roots.size(); ++call) {
+      std::vector<std::byte>& data = buffers[{rank, call}];
+      data.assign(size, std::byte(rank == roots[call] ? 1 + call : 0));
+      cluster.submit(*job[rank], job[rank]->planner.broadcast(data, roots[call]), [&] { --left; });
+    }
+  }
+  while (left > 0) cluster.pass(100us);
+  for (const auto& [key, data] : buffers) EXPECT_EQ(std::ranges::count(data, std::byte(1 + key.second)), size);
+  return cluster.now() - began;
+}
+
+TEST(Cluster, BroadcastsWithDifferentRootsRunAtOnce) {
+  for (const int per_host : {1, 2}) {
+    Cluster cluster({.nic_rate = Rate::bits_per_second(1e9)});
+    const Cluster::Job job = place(cluster, even_placement(2, per_host));
+    const std::vector<int> roots{0, 0, 0, 0, per_host, per_host, per_host, per_host};
+    time_broadcasts(cluster, job, roots, 2'000'000);
+    EXPECT_LT(time_broadcasts(cluster, job, roots, 2'000'000), 64ms * 1.25);  // One way takes 64 ms.
+  }
+}
+
+TEST(Cluster, ACallDoesNotWaitForTheLastOnesAcknowledgements) {
+  Cluster cluster({.nic_rate = Rate::bits_per_second(1e9), .round_trip = 20ms});
+  const Cluster::Job job = place(cluster, even_placement(2, 1));
+  const std::vector<int> roots(20, 0);
+  for (int repeat = 0; repeat < 2; ++repeat) time_broadcasts(cluster, job, roots, 100'000);
+  EXPECT_LT(time_broadcasts(cluster, job, roots, 100'000), 6 * 20ms);
+}
+
 TEST(Cluster, AnAllReduceOnALongPathTakesFewerCrossingsThanARing) {
   constexpr int kHosts = 6;
   Cluster cluster({.round_trip = 20ms});

@@ -1,0 +1,109 @@
+#include "collective/bulk_run.h"
+
+#include <algorithm>
+#include <cassert>
+#include <cstring>
+#include <utility>
+
+#include "base/streaming_copy.h"
+
+namespace taketurns::collective {
+namespace {
+
+/// An own block of more chunks than this would not stay in the core's cache, so its copy bypasses the cache.
+constexpr size_t kMaxCachedChunks = 2;
+
+}  // namespace
+
+BulkRun::BulkRun(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology)
+    : steps_(plan.steps), kernel_(kernel), progress_(steps_.size()), unfinished_(steps_.size()), budget_(plan.budget) {
+  size_t own_copies = 0;
+  for (int number = 0; number < std::ssize(steps_); ++number) {
+    const BulkStep& step = steps_[number];
+    int& waits = progress_[number].waits;
+    waits = static_cast<int>(step.needs.size()) + (step.takes_new_buffer() ? 1 : 0);
+    own_copies += step.kind == BulkStep::Kind::copy && waits == 0 ? 1 : 0;
+    if (step.kind != BulkStep::Kind::send) continue;
+    ++unfinished_sends_;
+    if (!topology.is_remote(step.peer)) continue;
+    ++unfinished_remote_sends_;
+    if (budget_ == BulkPlan::kNoBudget) continue;
+    ++waits;
+    unbudgeted_.push_back(number);
+  }
+  for (auto number = static_cast<int>(steps_.size()); number-- > 0;) {
+    for (const int needed : steps_[number].needs) {
+      assert(needed < number);
+      ++progress_[needed].readers;
+      dependents_.push_back(
+          {number, std::exchange(progress_[needed].first_dependent, static_cast<int>(dependents_.size()))});
+    }
+  }
+  bypasses_cache_ = own_copies > kMaxCachedChunks;
+  divide_bid(plan, topology);
+}
+
+// A flow's part is that of the bytes that are in flight. Under a budget, only some flows are at a time.
+void BulkRun::divide_bid(const BulkPlan& plan, const Topology& topology) {
+  struct Load {
+    double first_chunk;
+    double bytes = 0;
+  };
+  std::map<int, Load> loads;
+  double total = 0;
+  for (const BulkStep& step : steps_) {
+    if (step.kind != BulkStep::Kind::send || !topology.is_remote(step.peer)) continue;
+    const auto size = static_cast<double>(step.size);
+    loads.try_emplace(step.peer, Load{size}).first->second.bytes += size;
+    total += size;
+  }
+  for (const auto& [peer, load] : loads) {
+    FlowSplit& split = flows_[peer] = plan.split;
+    (plan.sends_side_by_side ? split.part : split.bid) *=
+        std::max(load.bytes / total, load.first_chunk / (load.first_chunk + static_cast<double>(plan.budget)));
+  }
+}
+
+bool BulkRun::has_same_flows(const BulkRun& other) const {
+  const auto peer = [](const auto& flow) { return flow.first; };
+  return std::min(budget_, other.budget_) == BulkPlan::kNoBudget &&
+         std::ranges::equal(flows_, other.flows_, {}, peer, peer);
+}
+
+std::byte* BulkRun::destination_of(int receive) const {
+  return steps_[receive].to.empty() ? progress_[receive].buffer.get() : steps_[receive].to[0].memory;
+}
+
+std::byte* BulkRun::address_of(const Piece& piece) const {
+  return piece.is_scratch() ? progress_[piece.maker].buffer.get() + piece.offset : piece.memory;
+}
+
+// This runs on any lane. Nothing that it reads changes before the step has finished.
+void BulkRun::work(int number) const {
+  const BulkStep& step = steps_[number];
+  Input from;
+  Output to(progress_[number].buffer.get(), step.to.empty() ? step.size : 0);
+  auto next_from = step.from.begin();
+  auto next_to = step.to.begin();
+  const auto take = [this](auto& next) {
+    const Piece& piece = *next++;
+    return Output(address_of(piece), piece.size);
+  };
+  for (size_t offset = 0; offset < step.size;) {
+    if (from.empty()) from = take(next_from);
+    if (to.empty()) to = take(next_to);
+    const size_t size = std::min(from.size(), to.size());
+    if (step.kind == BulkStep::Kind::reduce) {
+      kernel_(to.data(), progress_[step.left].buffer.get() + offset, from.data(), size, step.operands);
+    } else if (bypasses_cache_ && !step.to.empty()) {
+      streaming_copy(from.first(size), to.data());
+    } else {
+      std::memcpy(to.data(), from.data(), size);
+    }
+    from = from.subspan(size);
+    to = to.subspan(size);
+    offset += size;
+  }
+}
+
+}  // namespace taketurns::collective

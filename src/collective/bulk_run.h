@@ -1,0 +1,68 @@
+// How far the large steps of one collective have come, in one size class.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "plan/bulk_plan.h"
+#include "plan/topology.h"
+
+namespace taketurns::collective {
+
+/// A BulkRunner drives it. The plan must outlive it.
+class BulkRun {
+ public:
+  BulkRun(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology);
+  BulkRun(const BulkRun&) = delete;
+
+  /// Whether this rank's result is whole. Some of what it has to send may still be on its way.
+  bool has_result() const { return unfinished_ == unfinished_sends_; }
+  /// Whether no buffer is in use any more, too.
+  bool is_done() const { return unfinished_ == 0; }
+  /// Whether some of what peers send, but not all, has reached the caller's memory.
+  bool has_part_of_result() const { return has_written_ && !has_result(); }
+
+ private:
+  friend class BulkRunner;
+
+  struct Progress {
+    int waits = 0;    // For steps that it needs, for scratch memory and for the budget.
+    int readers = 0;  // Unfinished steps that need this one.
+    int first_dependent = kNoStep;
+    bool is_done = false;
+    ChunkPool::Buffer buffer;
+  };
+
+  /// An entry in a step's list of those that need it.
+  struct Dependent {
+    int step;
+    int next;
+  };
+
+  void divide_bid(const BulkPlan& plan, const Topology& topology);
+  bool has_same_flows(const BulkRun& other) const;
+  size_t scratch_of(size_t step) const { return steps_[step].takes_new_buffer() ? steps_[step].size : 0; }
+  std::byte* destination_of(int receive) const;
+  std::byte* address_of(const Piece& piece) const;
+  void work(int number) const;
+
+  const std::span<const BulkStep> steps_;
+  const ReduceKernel kernel_;
+  std::vector<Progress> progress_;  // By step.
+  std::vector<Dependent> dependents_;
+  std::map<int, FlowSplit> flows_;  // By the peers on other hosts that it sends to.
+  size_t unfinished_;
+  size_t unfinished_sends_ = 0;
+  size_t unfinished_remote_sends_ = 0;
+  size_t first_unfinished_ = 0;
+  size_t scratch_horizon_ = 0;  // Steps before this may take scratch buffers.
+  const size_t budget_;
+  size_t in_flight_ = 0;
+  std::deque<int> unbudgeted_;
+  bool may_send_ = false;  // To other hosts.
+  bool may_receive_ = false;
+  bool has_written_ = false;
+  bool bypasses_cache_ = false;
+};
+
+}  // namespace taketurns::collective
