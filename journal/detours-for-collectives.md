@@ -55,6 +55,17 @@ The wide FSDP over UDP was 4.6% slower there, within the noise. So it ran 40 mor
 
 The hope was for less code. The waits and the counting of progress went, but the move needs a function in each layer from the plan down to the streams, and the library and the bindings grew by about 500 lines for it.
 
+## A main thread that only waits
+
+Only the main thread may wrap a handler. If another thread joins the group, it leaves that as a pending call, but a wait runs handlers before pending calls. So the first handler ran unwrapped, and saw half a sum.
+
+| Option | Why not |
+| --- | --- |
+| Wrap at `import torch` | It changes programs that never use the backend, and a worker thread may be the one to import. |
+| Wake the main thread with a signal of our own | A lock's wait then runs pending calls, but `sleep` and `select` do not. |
+| Stage every call until the handlers are wrapped | Such a program would pay 28% to 92% for ever. |
+| **Hold from within the handler** | Chosen. The pending call runs before the handler's first instruction, and knows the frame by its argument. A thread ends the hold once that frame has ended. |
+
 ## Wrong guesses
 
 - The first plan returned the inputs with the outputs. That writes to memory which the program has lent only for reading.

@@ -25,7 +25,7 @@ from typing import Any
 
 from . import extension, interrupts
 
-_STEP = 0.05  # Seconds between two looks for a second Ctrl-C.
+_STEP = 0.05  # Seconds between two looks for a second Ctrl-C, or for a handler's end.
 _ROOM_FOR_SIGACTION = 512
 
 
@@ -171,8 +171,34 @@ def install() -> None:
 
 @ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.c_void_p)
 def _wrap_when_called_back(_: object) -> int:
-    _wrap_present_handlers()
+    with hold():
+        _wrap_present_handlers()
+        if (frame := sys._getframe().f_back) and _is_a_handlers(frame):
+            tensors = extension.load().Hold()
+            threading.Thread(target=_end_after, args=(frame, tensors), name="taketurns-hold", daemon=True).start()
+            _secure(tensors)
     return 0
+
+
+def _is_a_handlers(frame: FrameType) -> bool:
+    """If the main thread has been in one wait, its next instruction may be the first of a handler that is not wrapped.
+
+    Python gives a handler the frame that it interrupts.
+    """
+    arguments = inspect.getargvalues(frame)
+    rest = arguments.locals.get(arguments.varargs or "")
+    given = [*map(arguments.locals.get, arguments.args), *(rest if type(rest) is tuple else ())]
+    return frame.f_back is not None and any(each is frame.f_back for each in given)
+
+
+def _end_after(frame: FrameType, tensors: Any) -> None:
+    """A frame refuses to be cleared until it has returned or raised."""
+    while True:
+        with contextlib.suppress(RuntimeError):
+            frame.clear()
+            break
+        time.sleep(_STEP)
+    tensors.end()
 
 
 def _wrap_present_handlers() -> None:

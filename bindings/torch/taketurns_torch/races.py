@@ -30,8 +30,6 @@ class _Channels(set[_Channel]):
     """A receive from any peer shares its channel with those from each peer."""
 
     def note(self, channel: _Channel) -> None:
-        if len(self) > _MAX_CHANNELS:
-            self.clear()
         self.update([channel, _with_peer(channel, _SOME_PEER)])
 
     def meets(self, channel: _Channel) -> bool:
@@ -64,6 +62,7 @@ class Model:
     def running_its_hook(self, begins_a_pass: bool) -> Iterator[None]:
         if begins_a_pass:
             self.of_this_pass, self.failure = _Channels(), None
+            self._limit_memory()
         with _lock:
             _this_thread.models.add(self)
         outer, _this_thread.hook = _this_thread.hook, self
@@ -72,6 +71,13 @@ class Model:
             yield
         finally:
             _this_thread.hook = outer
+
+    def _limit_memory(self) -> None:
+        """Earlier passes only let a race raise sooner. The next is then like the first, unless a callback is left."""
+        with _lock:
+            for channels in (self.of_callbacks, self.beside_callbacks, *self.used_at_once.values()):
+                if len(channels) > _MAX_CHANNELS and not self.unfinished:
+                    channels.clear()
 
     def end_pass(self) -> None:
         """The program may never look at the error of a race, although the other side has got wrong data."""

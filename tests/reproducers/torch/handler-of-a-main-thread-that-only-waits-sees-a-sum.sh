@@ -1,7 +1,7 @@
 #!/bin/bash
 # The main thread sets its SIGTERM handler, starts a thread that joins the group and trains, and waits for that. It runs no further
-# instruction, so it never wraps the handler, and a wait runs handlers before pending calls. The handler saves half of the weights
-# summed, although no thread waits for the sum. CONTROL=1 wakes the main thread now and then.
+# instruction, so it has not wrapped the handler when the signal comes. The handler must not save half of the weights
+# summed, since no thread waits for the sum. CONTROL=1 wakes the main thread now and then.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import os, signal, threading, time, torch, torch.distributed as dist

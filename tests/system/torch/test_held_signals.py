@@ -1,9 +1,12 @@
 """When handlers run, and what they see of posted receives. For collectives, see test_held_collectives.py."""
 
 import asyncio
+import contextlib
+import functools
 import itertools
 import multiprocessing
 import os
+import select
 import signal
 import threading
 import time
@@ -229,6 +232,48 @@ def signal_a_message_of_objects(waiting_rank):
 @pytest.mark.parametrize("waiting_rank", [0, 1])
 def test_a_handler_runs_after_both_halves_of_a_message_of_objects(waiting_rank):
     ranks.run(signal_a_message_of_objects, 2, waiting_rank)
+
+
+def train_while_the_main_thread_waits(wait, ending):
+    """The main thread runs no instruction between the join and the handler."""
+    weights, seen, (reader, writer) = torch.ones(4), [], os.pipe()
+    main_thread = threading.get_ident()
+
+    def save(*_):
+        tell("saving")
+        hear("summed")
+        time.sleep(0.3)
+        seen.append(weights.max().item())
+        if ending == "raises":
+            raise InterruptedError
+
+    def train():
+        time.sleep(0.3)
+        dist.init_process_group("taketurns")
+        dist.barrier()
+        if (rank := dist.get_rank()) == 1:
+            hear("saving")
+        work = dist.all_reduce(weights, async_op=True)
+        if rank == 0:
+            signal.pthread_kill(main_thread, signal.SIGUSR1)
+            while not seen or weights.min() == 1:  # The result comes unasked once the handler has ended.
+                time.sleep(0.01)
+        work.wait()
+        tell("summed")
+        dist.barrier()
+        os.write(writer, b"rank %d" % rank)
+
+    signal.alarm(ranks.PATIENCE)
+    signal.signal(signal.SIGUSR1, functools.partial(save, "bound") if ending == "raises" else lambda _, frame: save())
+    (trainer := threading.Thread(target=train)).start()
+    with contextlib.suppress(InterruptedError):
+        trainer.join() if wait == "join" else select.select([reader], [], [])
+    assert (os.read(reader, 6), seen) in [(b"rank 0", [1]), (b"rank 1", [])]
+
+
+@pytest.mark.parametrize(("wait", "ending"), [("join", "returns"), ("select", "returns"), ("select", "raises")])
+def test_the_handler_of_a_main_thread_that_only_waits_sees_no_change(wait, ending):
+    ranks.run(train_while_the_main_thread_waits, 2, wait, ending)
 
 
 def fork_from_a_thread_during_a_hold():

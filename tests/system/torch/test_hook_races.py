@@ -146,6 +146,33 @@ def test_backward_raises_although_the_program_ignores_the_errors_of_a_race():
     ranks.run(race_from_the_first_call, 2)
 
 
+def race_behind_many_tags():
+    """Rank 0's callback and rank 1's hook come first. They use more tags than are remembered between passes."""
+    rank, has_gone_first = start(), threading.Event()
+
+    def talk(goes_first):
+        if not goes_first:
+            assert has_gone_first.wait(ranks.PATIENCE)
+        try:
+            for tag in range(1500 if goes_first else 1):
+                exchange(1, None, "single", tag)
+        finally:
+            has_gone_first.set()
+
+    def hook(_, bucket):
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        future.add_done_callback(lambda _: talk(rank == 0))
+        talk(rank == 1)
+        return future.then(lambda done: done.value()[0])
+
+    with pytest.raises(RuntimeError, match="races with the backward pass"):
+        backward(model_with(hook))
+
+
+def test_a_race_raises_however_many_tags_the_pass_has_used():
+    ranks.run(race_behind_many_tags, 2)
+
+
 def send_from_callbacks_in_no_order():
     """A worker completes the futures of rank 0's buckets from the last to the first."""
     rank, prepared = start(), []
