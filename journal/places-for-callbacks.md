@@ -24,6 +24,15 @@ A dozen pages in [bugs](bugs) each add a rule to that, and three wrong answers r
 
 One byte of the signature stays, which says whether a callback made the call. Places do not need it. But if a callback throws on one rank, its place is given up, and that rank's next plain call would meet the others' callback.
 
+An independent test then found two wrong answers, and two needless failures.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| Two callbacks each summed, and the first threw on one rank. Both ranks got 1,001, for 2 and 2,000. | The byte tells only callbacks from plain calls. The endpoint stopped after the operation's other callbacks, and another endpoint never did. | An exception fails the groups before their places are given up. |
+| Two callbacks of a change swapped their sums in the next generation. | A place that was kept before the generation had joined was dropped, so a later one came first. | Such actions wait for the join. |
+| Labels differed between ranks. | A callback read and wrote the group's one label, at a moment that differs by rank. | Each place has a label. |
+| A wait in a callback passed on one rank and threw on another. | Only the callback thread refused it. | One that runs at once is refused too. |
+
 The cost is that later collectives in the named groups wait for the callback, also while its message has not come. Programs whose callbacks cross groups, or follow messages, need the new argument.
 
 ## In PyTorch: C++ gets a future that is done
@@ -45,7 +54,10 @@ So the backend looks up which library has called. PyTorch's own hooks start no c
 
 ## What remains
 
-C++ can still attach to a pending future that it did not ask this backend for: one that Python or PyTorch's own C++ has handed it, or another backend's, or the program's own.
+A callback can hand its collective to another thread, and wait for that thread. The call then has no place. Where the callback runs at once it comes before the caller's next call, and elsewhere after it.
+Its twin is a right program in which a plain thread makes the first call on one rank and the second on another, while an unrelated callback runs. The library sees the same calls on the same threads, and cannot see who started a thread's work.
+
+In PyTorch, C++ can still attach to a pending future that it did not ask this backend for: one that Python or PyTorch's own C++ has handed it, or another backend's, or the program's own.
 
 | | One history | Its twin |
 | --- | --- | --- |

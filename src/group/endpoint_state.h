@@ -47,7 +47,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   /// Closes it, and returns once all the group's operations have ended.
   void close(const std::shared_ptr<collective::GroupState>& group) noexcept;
   /// Runs an action as a callback of the transport, in the order of these calls, unless the group has closed or the
-  /// endpoint has stopped.
+  /// endpoint has stopped. For a generation that comes from a change, that is once it has joined.
   void post(std::shared_ptr<collective::GroupState> group, std::function<void(collective::Communicator&)> action);
   /// Posts the action that begins an operation. The operation ends with finish(), or when the endpoint stops.
   Operation start(OperationState operation, std::function<void(const OperationState&)> action);

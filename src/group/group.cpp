@@ -28,7 +28,7 @@ void require(bool condition, const std::string& cause) {
 }
 
 void require_may_block() {
-  require(!Deliveries::in_callback(),
+  require(!Places::is_in_a_callback(),
           "a callback cannot wait for the next generation; use begin_change() or begin_join()");
 }
 
@@ -192,7 +192,7 @@ class Group::Implementation {
     for (const Input& input : plan.inputs) collective::check_whole_elements(input.size(), type);
     for (const Output& output : plan.outputs) collective::check_whole_elements(output.size(), type);
     plan.call.element = type;
-    plan.call.label = label();
+    plan.call.label = Places::label(*group_);
     plan.call.is_from_callback = Places::is_in_a_callback() ? 1 : 0;
     return start(Kind::collective, [shared = std::make_shared<Plan>(std::move(plan)), place = Places::current(*group_)](
                                        Communicator& communicator, Completion completion) {
@@ -211,16 +211,11 @@ class Group::Implementation {
   }
 
   void set_label(std::string_view text) {
-    if (text.size() > label_.size())
-      throw Error(ErrorCode::invalid_argument, fmt::format("a label may have {} bytes at most", label_.size()));
-    const std::lock_guard lock(group_->mutex);
-    label_ = {};
-    std::ranges::copy(text, label_.begin());
-  }
-
-  collective::Label label() const {
-    const std::lock_guard lock(group_->mutex);
-    return label_;
+    collective::Label label{};
+    if (text.size() > label.size())
+      throw Error(ErrorCode::invalid_argument, fmt::format("a label may have {} bytes at most", label.size()));
+    std::ranges::copy(text, label.begin());
+    Places::set_label(*group_, label);
   }
 
   void end_collectives() { state_.post(group_, std::mem_fn(&Communicator::end_collectives)); }
@@ -260,7 +255,6 @@ class Group::Implementation {
   const bool trusts_closed_ports_;
   std::atomic<Duration> timeout_;
   std::atomic<bool> has_changed_ = false;
-  collective::Label label_{};  // The group's mutex guards it.
 };
 
 Group::Group(const GroupEndpoint& endpoint, GroupOptions options) {

@@ -58,6 +58,11 @@ Error current_failure() {
   }
 }
 
+void catch_up(collective::GroupState& group) {
+  if (group.communicator == nullptr) return;
+  for (const auto& action : std::exchange(group.posted_before_joining, {})) action(*group.communicator);
+}
+
 // The address is looked for first, since a host may be set to let any address be bound.
 bool is_free_port_of_this_host(const Address& address) {
   const auto has_it = [&](const auto& entry) { return entry.second.host == address.host; };
@@ -180,6 +185,7 @@ Operation GroupEndpoint::State::open_next(const std::shared_ptr<collective::Grou
     if (const auto* error = std::get_if<Error>(&result)) return finish(waiting, *error);
     const std::lock_guard lock(group->mutex);
     group->communicator = group->joined.emplace(std::get<Regrouping::Joined>(result)).communicator;
+    environment_.post([group] { catch_up(*group); });
     finish(waiting);
   };
   Regrouping* regrouping = nullptr;
@@ -216,7 +222,9 @@ void GroupEndpoint::State::post(std::shared_ptr<collective::GroupState> group,
   reactor_.change(Access::change, [&](Access&) {
     if (has_failed_) return;
     environment_.post([group = std::move(group), action = std::move(action)] {
-      if (group->communicator != nullptr) action(*group->communicator);
+      catch_up(*group);
+      if (group->communicator != nullptr) return action(*group->communicator);
+      if (group->is_open) group->posted_before_joining.push_back(action);
     });
   });
 }

@@ -24,9 +24,11 @@ struct GroupState {
   // These are used only with the endpoint locked.
   bool is_open = false;
   Communicator* communicator = nullptr;  // A generation that comes from a change has none until it has joined.
+  std::vector<std::function<void(Communicator&)>> posted_before_joining;
   std::weak_ptr<Operation::State> last_ended_collective;
 
   std::mutex mutex;  // It guards the rest.
+  Label label{};     // For calls outside callbacks.
   std::optional<Error> error;
   std::map<int, Error> deaths;
   std::set<int> departed;

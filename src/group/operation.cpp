@@ -136,7 +136,8 @@ bool Operation::State::wait_for(Duration limit, Counted counted) {
 void Operation::State::block(Duration limit, Counted counted) {
   const Time end = std::chrono::steady_clock::now() + limit;
   group_->home.require_current();
-  if (Deliveries::in_callback()) throw Error(ErrorCode::invalid_argument, "a callback cannot wait for an operation");
+  if (collective::Places::is_in_a_callback())
+    throw Error(ErrorCode::invalid_argument, "a callback cannot wait for an operation");
   const collective::AttentionMeter::Wait wait(attention_, counted);
   if (const auto endpoint = group_->endpoint.lock()) {
     const bool may_block_process = kind_ != Kind::collective && limit == kForever;

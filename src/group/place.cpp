@@ -23,7 +23,7 @@ struct Filling {
 
 Places::Places(const Groups& groups) {
   for (const std::shared_ptr<GroupState>& group : groups) {
-    if (find(*group) == nullptr) places_.push_back({group, current(*group)});
+    if (find(*group) == nullptr) places_.push_back({group, current(*group), label(*group)});
   }
 }
 
@@ -53,19 +53,39 @@ void Places::keep(Place& place, CallOrder::Id call) {
 
 void Places::fill(const std::function<void()>& callback) {
   const Filling filling(*this);
-  callback();
+  try {
+    callback();
+  } catch (const std::exception& error) {
+    fail_groups(error.what());
+    throw;
+  } catch (...) {
+    fail_groups("an exception of unknown type");
+    throw;
+  }
 }
 
-const Places::Place* Places::find(const GroupState& group) const {
+void Places::fail_groups(std::string_view cause) const noexcept {
+  for (const Place& place : places_) {
+    despite_exceptions([&] {
+      const Error error(ErrorCode::system, std::string("a callback threw: ").append(cause));
+      if (const auto endpoint = place.group->endpoint.lock())
+        endpoint->post(place.group, [error](Communicator& communicator) { communicator.fail_locally(error); });
+    });
+  }
+}
+
+Places::Place* Places::filled_in(const GroupState& group) {
+  return Filling::filled != nullptr ? Filling::filled->find(group) : nullptr;
+}
+
+Places::Place* Places::find(const GroupState& group) {
   const auto place = std::ranges::find(places_, &group, [](const Place& each) { return each.group.get(); });
   return place != places_.end() ? &*place : nullptr;
 }
 
 bool Places::is_in_a_callback() { return Filling::filled != nullptr || Deliveries::in_callback(); }
 
-bool Places::may_call(const GroupState& group) {
-  return Filling::filled != nullptr ? Filling::filled->find(group) != nullptr : !Deliveries::in_callback();
-}
+bool Places::may_call(const GroupState& group) { return !is_in_a_callback() || filled_in(group) != nullptr; }
 
 CallOrder::Id Places::current(const GroupState& group) {
   if (!may_call(group)) {
@@ -73,7 +93,20 @@ CallOrder::Id Places::current(const GroupState& group) {
                 "a callback may start collectives, or keep places for them, only in groups where it has a place; "
                 "attach it, and any callback that attaches it, with on_done({group, ...}, action)");
   }
-  return Filling::filled != nullptr ? Filling::filled->find(group)->id : CallOrder::kEnd;
+  const Place* place = filled_in(group);
+  return place != nullptr ? place->id : CallOrder::kEnd;
+}
+
+Label Places::label(GroupState& group) {
+  const Place* place = filled_in(group);
+  const std::lock_guard lock(group.mutex);
+  return place != nullptr ? place->label : group.label;
+}
+
+void Places::set_label(GroupState& group, const Label& label) {
+  Place* place = filled_in(group);
+  const std::lock_guard lock(group.mutex);
+  if (may_call(group)) (place != nullptr ? place->label : group.label) = label;
 }
 
 void Places::note_opened(const std::shared_ptr<GroupState>& group) {

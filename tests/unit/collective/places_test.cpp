@@ -8,10 +8,12 @@
 
 #include "collective/local_job.h"
 #include "support/throws_error.h"
+#include "taketurns/endpoint.h"
 
 namespace taketurns {
 namespace {
 
+using namespace std::chrono_literals;
 using GroupList = std::vector<std::reference_wrapper<const Group>>;
 
 auto is_refused() { return throws_error(ErrorCode::invalid_argument, "on_done({group, ...}, action)"); }
@@ -138,6 +140,97 @@ TEST_F(NamedGroups, OnlyOneRanksChainMayHaveAStepInAnotherGroup) {
   group(1).barrier().on_done(sum_on(1));
   meet();
   EXPECT_EQ(data, std::vector<Numbers>(2, {2}));
+}
+
+// Its other calls would otherwise take the turns of those that it has not made. The second group's endpoint goes on.
+TEST_F(NamedGroups, ACallbackThatThrowsFailsTheGroupsOfItsPlaces) {
+  std::promise<Operation> later;
+  const Operation receive = group(0).receive({}, 1);
+  receive.on_done({group(0, 1)}, [] { throw std::runtime_error("no disk"); });
+  receive.on_done({group(0, 1)}, [&] { later.set_value(group(0, 1).all_reduce(bytes(data[0]), DataType::int32)); });
+  const Operation send = group(1).send({}, 0);
+  send.wait_for(kForever);
+  send.on_done({group(1, 1)}, [&] { group(1, 1).all_reduce(bytes(data[1]), DataType::int32); });
+  for (const Operation& each : {later.get_future().get(), group(1, 1).barrier()})
+    EXPECT_THAT([&] { each.wait(20s); }, throws_error(ErrorCode::system, "on rank 0, a callback threw: no disk"));
+  EXPECT_EQ(data, std::vector<Numbers>(2, {1}));
+}
+
+TEST_F(NamedGroups, ACallbackThatThrowsAtOnceFailsThemToo) {
+  const std::vector<Operation> barriers = jobs[0].start([](Group& each, int) { return each.barrier(); });
+  meet();
+  EXPECT_THROW(barriers[0].on_done({group(0, 1)}, [] { throw std::logic_error("no disk"); }), std::logic_error);
+  EXPECT_THAT([&] { group(1, 1).barrier().wait(20s); }, throws_error(ErrorCode::system, "no disk"));
+  jobs[0].run([](Group& each, int) { return each.barrier(); });
+}
+
+// Rank 0 attaches one callback before the generation has joined and one after, and rank 1 attaches both after.
+TEST_F(NamedGroups, PlacesInAGenerationCountFromBeforeItHasJoined) {
+  std::array<std::optional<Group>, 2> next;
+  std::vector<Numbers> tens{{10}, {10}};
+  std::promise<void> has_joined;
+  std::promise<void> is_attached;
+  std::vector<NextGroup> changes;
+  const auto first = [&](int rank) {
+    next[rank].emplace(changes[rank].get()).all_reduce(bytes(data[rank]), DataType::int32);
+  };
+  const auto attach_second = [&](int rank) {
+    changes[rank].operation().on_done([&, rank] { next[rank]->all_reduce(bytes(tens[rank]), DataType::int32); });
+  };
+  changes.push_back(group(0).begin_change({}));
+  changes[0].operation().on_done([&] {
+    has_joined.set_value();
+    is_attached.get_future().wait();
+    first(0);
+  });
+  changes.push_back(group(1).begin_change({}));
+  has_joined.get_future().wait();
+  attach_second(0);
+  is_attached.set_value();
+  for (const NextGroup& change : changes) change.operation().wait();
+  changes[1].operation().on_done([&] { first(1); });
+  attach_second(1);
+  for (const Operation& each : {next[0]->barrier(), next[1]->barrier()}) each.wait();
+  EXPECT_EQ(data, std::vector<Numbers>(2, {2}));
+  EXPECT_EQ(tens, std::vector<Numbers>(2, {20}));
+}
+
+TEST_F(NamedGroups, ACallbackBeginsWithItsAttachersLabelAndKeepsItsOwnToItself) {
+  after_a_message([&](const Operation& message, int rank) {
+    group(rank).set_label("before");
+    message.on_done({group(rank)}, [&, rank] {
+      const Operation first = group(rank).barrier();
+      group(rank).set_label("within");
+      first.on_done([&, rank] { group(rank).barrier(); });
+      group(rank).set_label("last");
+    });
+    group(rank).barrier();
+    group(rank).set_label("after");
+  });
+  meet();
+}
+
+TEST_F(NamedGroups, ACallbackCannotWaitWhetherOrNotItRunsAtOnce) {
+  after_a_message([&](const Operation& message, int rank) {
+    message.on_done([&, rank] {
+      const auto refuses = throws_error(ErrorCode::invalid_argument, "a callback cannot wait");
+      const Operation spare = group(rank).receive({}, 1 - rank, 1);
+      EXPECT_THAT([&] { spare.wait(1ms); }, refuses);
+      EXPECT_THAT([&] { std::ignore = group(rank).grow(-1); }, refuses);
+    });
+  });
+}
+
+TEST_F(NamedGroups, TheCallbacksOfAnEndpointsTransportHaveNoPlace) {
+  Endpoint endpoint({.listen = Address::ipv4(0x7f000001, 0), .key = Key::generate()});
+  std::promise<void> has_run;
+  endpoint.with_transport([&](Transport& transport) {
+    transport.call_at(transport.now(), [&] {
+      EXPECT_THAT([&] { group(0).barrier(); }, is_refused());
+      has_run.set_value();
+    });
+  });
+  has_run.get_future().wait();
 }
 
 /// A step of a random program, which is the same on both ranks.

@@ -61,7 +61,7 @@ bool SharedGroup::call(const CallOptions& options, const std::function<void(Grou
   if (!membership_) return false;
   Group& group = membership_->group;
   const auto apply = [&](const CallOptions& wanted) {
-    if (wanted.label != applied_.label) group.set_label(wanted.label);
+    group.set_label(wanted.label);  // Each callback has its own, so `applied_` may not tell.
     if (wanted.timeout != applied_.timeout) group.set_timeout(wanted.timeout.value_or(options_.timeout));
     return std::exchange(applied_, wanted);
   };
