@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "base/despite_exceptions.h"
 #include "base/variables.h"
+#include "sockets/host_nics.h"
 #include "sockets/route.h"
 #include "taketurns/environment.h"
 #include "telemetry/identity.h"
@@ -24,11 +26,14 @@ std::vector<std::string> hosts_of_launcher() {
   return reading(name, [&] { return parse_host_list(variable(name)); });
 }
 
+bool is_own_host(const std::string& host) {
+  return std::ranges::any_of(Address::resolve_all(with_port(host, 1)), is_on_this_host);
+}
+
 std::optional<int> rank_by_address(const Launch& launch) {
   std::vector<int> own;
   for (int rank = 0; rank < std::ssize(launch.hosts); ++rank) {
-    if (std::ranges::any_of(Address::resolve_all(with_port(launch.hosts[rank], 1)), is_on_this_host))
-      own.push_back(rank);
+    if (is_own_host(launch.hosts[rank])) own.push_back(rank);
   }
   if (own.size() == 1) return own.front();
   if (!launch.lists_all()) return std::nullopt;
@@ -53,8 +58,17 @@ Launch complete(Launch given) {
   if (!given.rank) given.rank = rank_by_address(given);
   if (given.rank >= given.count)
     refuse_launch(fmt::format("this host's rank is {}, but ranks go from 0 to {}", *given.rank, given.count - 1));
+  chosen_interfaces({}, Address());  // It refuses a wrong TAKETURNS_INTERFACE.
   given.has_launcher = process.launched == given.count && process.is_supervised;
   return given;
+}
+
+std::optional<int> other_own_place(const Launch& launch) {
+  std::optional<int> place;
+  despite_exceptions([&] {
+    if (launch.lists_all() && !is_own_host(launch.hosts[launch.rank.value()])) place = rank_by_address(launch);
+  });
+  return place;
 }
 
 std::string with_port(const std::string& host, uint16_t port) {

@@ -22,6 +22,9 @@ struct Launch {
 /// Error(invalid_argument).
 Launch complete(Launch given);
 
+/// The place of this host's address in a whole list, if that is known and is not its rank.
+std::optional<int> other_own_place(const Launch& launch);
+
 /// The text that Address::resolve() reads.
 std::string with_port(const std::string& host, uint16_t port);
 

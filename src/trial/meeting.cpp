@@ -7,8 +7,11 @@
 #include <map>
 
 #include "base/host_and_port.h"
+#include "base/wildcard.h"
 #include "membership/unreachable.h"
+#include "sockets/host_nics.h"
 #include "sockets/route.h"
+#include "sockets/socket_address.h"
 #include "status/cluster.h"
 #include "telemetry/identity.h"
 #include "trial/tcp_links.h"
@@ -20,10 +23,11 @@ namespace {
 /// What each host tells the others.
 struct Card {
   int rank = -1;
+  int other_place = -1;  // As other_own_place().
   Host host;
   std::map<std::string, std::string> terms;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, rank, host.name, host.address, host.port, host.tcp, terms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, rank, other_place, host.name, host.address, host.member, host.tcp, terms)
 
 constexpr std::string_view kMeetingName = "trial";
 
@@ -31,12 +35,33 @@ Address first_address(const Options& options) {
   return Address::resolve(with_port(options.launch.hosts.front(), options.port));
 }
 
+std::string host_text(const Address& address) { return HostAndPort(to_string(address.with_port(1))).host; }
+
 std::string own_address(const Options& options) {
   const Launch& launch = options.launch;
   if (launch.rank && *launch.rank < std::ssize(launch.hosts)) return launch.hosts[*launch.rank];
   const std::optional<HostRoute> route = find_route(first_address(options));
   if (!route) throw Error(ErrorCode::system, "this host has no route to " + launch.hosts.front());
-  return HostAndPort(to_string(route->source.with_port(1))).host;
+  return host_text(route->source);
+}
+
+/// A launcher's names often lead to another network than the one that jobs are told to use.
+std::string address_for_jobs(const std::string& listed) {
+  const std::vector<std::string> names = chosen_interfaces({}, Address());
+  const Address own = Address::resolve(with_port(listed, 1));
+  std::vector<Address> chosen;
+  for (const std::string& name : names) {
+    for (const auto& [interface, address] : interface_addresses()) {
+      if (interface == name) chosen.push_back(address);
+    }
+  }
+  if (chosen.empty() || std::ranges::count(chosen, own.host, &Address::host) > 0) return listed;
+  // A public address is on no interface, and leads to the one that the route takes.
+  const std::optional<HostRoute> route = is_on_this_host(own) ? std::nullopt : find_route(own);
+  if (route && std::ranges::count(chosen, route->source.host, &Address::host) > 0) return listed;
+  return host_text(std::ranges::min(chosen, {}, [&](const Address& each) {
+    return std::pair(is_link_local(each), each.is_ipv4() != own.is_ipv4());
+  }));
 }
 
 std::map<std::string, std::string> terms_of(const Options& options) {
@@ -57,12 +82,13 @@ std::map<std::string, std::string> terms_of(const Options& options) {
 }
 
 Card own_card(const Options& options, const GroupEndpoint& endpoint) {
-  const std::string address = own_address(options);
-  const std::string own = telemetry::identify_process().host;
-  const std::string name =
-      options.launch.lists_all() || own == address ? address : fmt::format("{} ({})", own, address);
+  const std::string listed = own_address(options);
+  const std::string address = address_for_jobs(listed);
+  const std::string own = options.launch.lists_all() ? listed : telemetry::identify_process().host;
+  const std::string name = own == address ? address : fmt::format("{} ({})", own, address);
   return {options.launch.rank.value_or(-1),
-          {status::printable(name), address, endpoint.address().port, default_congestion_control()},
+          other_own_place(options.launch).value_or(-1),
+          {status::printable(name), address, with_port(listed, endpoint.address().port), default_congestion_control()},
           terms_of(options)};
 }
 
@@ -72,7 +98,7 @@ std::string advice_for_silence(const Options& options) {
 }
 
 GroupEndpoint open_endpoint(const Options& options) {
-  GroupEndpointOptions place = endpoint_options(options);
+  GroupEndpointOptions place = endpoint_options(options, own_address(options));
   if (options.launch.rank == 0) place.listen.port = options.port;
   place.lanes = place.shards = place.settings.paths = 1;
   try {
@@ -151,6 +177,13 @@ std::vector<std::optional<int>> seat(const std::vector<Card>& cards, int count) 
   return seats;
 }
 
+void check_place(const Card& card, const Launch& launch) {
+  if (card.other_place < 0) return;
+  throw Error(ErrorCode::invalid_argument,
+              fmt::format("the host with rank {} is {}, which has place {} in the list", card.rank,
+                          status::printable(launch.hosts.at(card.other_place)), card.other_place));
+}
+
 Error absence(const std::vector<Card>& cards, const std::vector<std::optional<int>>& seats, const Options& options) {
   const bool names_absent = options.launch.lists_all();
   std::vector<std::string> names;
@@ -165,9 +198,9 @@ Error absence(const std::vector<Card>& cards, const std::vector<std::optional<in
 
 }  // namespace
 
-GroupEndpointOptions endpoint_options(const Options& options) {
+GroupEndpointOptions endpoint_options(const Options& options, const std::string& address) {
   // A host's own name often stands for a loopback address there, and a cloud's public address is on no interface.
-  const std::string text = with_port(own_address(options), 1);
+  const std::string text = with_port(address, 1);
   const Address own = Address::resolve(text).with_port(0);
   const Address any = own.is_ipv4() ? Address::ipv4(0, 0) : Address();
   const bool is_usable = is_on_this_host(own) && (!collective::is_loopback(own) || HostAndPort(text).address);
@@ -190,6 +223,7 @@ Meeting meet(const Options& options) {
   const std::vector<std::optional<int>> seats = seat(cards, options.launch.count);
   if (cards.size() < seats.size()) throw absence(cards, seats, options);
   for (const std::optional<int> index : seats) {
+    check_place(cards[*index], options.launch);
     if (index == meeting.group.rank()) meeting.rank = std::ssize(meeting.hosts);
     meeting.hosts.push_back(cards[*index].host);
   }

@@ -8,9 +8,9 @@ namespace taketurns::trial {
 
 struct Host {
   std::string name;     ///< It is safe to print.
-  std::string address;  ///< A name or a number, with no port.
-  uint16_t port = 0;
-  std::string tcp;  ///< Its default congestion control.
+  std::string address;  ///< Where its jobs play: a name or a number, with no port.
+  std::string member;   ///< Where it meets the others, with the port.
+  std::string tcp;      ///< Its default congestion control.
 };
 
 struct Meeting {
@@ -19,8 +19,8 @@ struct Meeting {
   int rank = 0;  ///< Among `hosts`.
 };
 
-/// The options of an endpoint at this host's address, on any free port.
-GroupEndpointOptions endpoint_options(const Options& options);
+/// The options of an endpoint at this address of this host's, on any free port.
+GroupEndpointOptions endpoint_options(const Options& options, const std::string& address);
 
 /// Returns once all the hosts have come with the same terms. Otherwise it throws the same on all that have come.
 Meeting meet(const Options& options);

@@ -59,7 +59,7 @@ Stage::Stage(Team& team, TcpLinks& tcp, const Contender& contender, int jobs) : 
 }
 
 void Stage::open_groups(Policy policy, int jobs) {
-  GroupEndpointOptions place = endpoint_options(team_.options());
+  GroupEndpointOptions place = team_.place();
   place.settings.policy = policy;
   std::vector<GroupEndpoint> endpoints;
   std::vector<uint16_t> own_ports(jobs);
@@ -68,9 +68,10 @@ void Stage::open_groups(Policy policy, int jobs) {
   std::vector<Group> groups;
   std::vector<Operation> joins;
   for (int job = 0; job < jobs; ++job) {
-    std::vector<uint16_t> ports(hosts.size());
-    std::ranges::transform(hosts, ports.begin(), [job](const auto& of_host) { return of_host[job]; });
-    GroupOptions options = group_of(team_.hosts(), ports, team_.rank(), team_.options());
+    std::vector<std::string> members(hosts.size());
+    std::ranges::transform(team_.hosts(), hosts, members.begin(),
+                           [job](const Host& host, const auto& ports) { return with_port(host.address, ports[job]); });
+    GroupOptions options = group_of(members, team_.rank(), team_.options());
     // The team notices a lost host, and can name it.
     options.trust_closed_ports = false;
     options.silence *= 2;

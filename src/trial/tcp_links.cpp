@@ -44,9 +44,7 @@ std::string default_congestion_control() {
 }
 
 TcpLinks::TcpLinks(Team& team)
-    : team_(team),
-      local_(endpoint_options(team.options()).listen),
-      listener_(socket_within(local_, team.options().job.settings.ports)) {
+    : team_(team), local_(team.place().listen), listener_(socket_within(local_, team.options().job.settings.ports)) {
   checked(listen(listener_.get(), kMaxCallers), "cannot listen for TCP");
   const auto ports = team.gather<uint16_t>({local_address(listener_.get()).port});
   const int next = (team.rank() + 1) % team.size();
@@ -107,6 +105,7 @@ std::vector<TcpLink> TcpLinks::connect(int count, const std::string& congestion)
       callers.push_back(std::move(caller));
       if (callers.size() > kMaxCallers) callers.pop_front();
     }
+    if (errno == EMFILE || errno == ENFILE) throw errno_error("cannot accept a TCP connection");
     callers.remove_if(is_settled);
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }

@@ -7,6 +7,8 @@
 #include <array>
 #include <future>
 
+#include "os/background_thread.h"
+
 namespace taketurns::trial {
 namespace {
 
@@ -44,7 +46,17 @@ void TcpRing::all_reduce(std::span<uint32_t> numbers) {
     }
   };
   std::vector<std::future<void>> others;
-  for (size_t link = 1; link < links_.size(); ++link) others.push_back(std::async(std::launch::async, reduce, link));
+  std::vector<std::jthread> threads;
+  try {
+    for (size_t link = 1; link < links_.size(); ++link) {
+      std::packaged_task<void()> task([&, link] { reduce(link); });
+      others.push_back(task.get_future());
+      threads.push_back(start_background_thread("trial link", std::move(task)));
+    }
+  } catch (...) {
+    abort();  // The threads that have started would wait for the other hosts.
+    throw;
+  }
   reduce(0);
   for (std::future<void>& other : others) other.get();
 }

@@ -15,22 +15,19 @@ namespace {
 constexpr Duration kTimeForNews = std::chrono::milliseconds(2500);
 
 Group group_in_order(const Meeting& meeting, const Options& options) {
-  std::vector<uint16_t> ports(meeting.hosts.size());
-  std::ranges::transform(meeting.hosts, ports.begin(), &Host::port);
-  return {meeting.group.endpoint(), group_of(meeting.hosts, ports, meeting.rank, options)};
+  std::vector<std::string> members(meeting.hosts.size());
+  std::ranges::transform(meeting.hosts, members.begin(), &Host::member);
+  return {meeting.group.endpoint(), group_of(members, meeting.rank, options)};
 }
 
 }  // namespace
 
-GroupOptions group_of(const std::vector<Host>& hosts, const std::vector<uint16_t>& ports, int rank,
-                      const Options& options) {
-  GroupOptions group{.rank = rank,
-                     .timeout = options.terms.duration + 6 * options.silence,
-                     .silence = options.silence,
-                     .all_listening = true};
-  for (size_t each = 0; each < hosts.size(); ++each)
-    group.member_names.push_back(with_port(hosts[each].address, ports[each]));
-  return group;
+GroupOptions group_of(std::vector<std::string> members, int rank, const Options& options) {
+  return {.rank = rank,
+          .timeout = options.terms.duration + 6 * options.silence,
+          .silence = options.silence,
+          .all_listening = true,
+          .member_names = std::move(members)};
 }
 
 Team::Team(const Options& options, Meeting meeting)

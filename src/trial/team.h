@@ -14,6 +14,8 @@ class Team {
   const std::vector<Host>& hosts() const { return hosts_; }
   int rank() const { return group_.rank(); }
   int size() const { return group_.size(); }
+  /// For an endpoint of a job's.
+  GroupEndpointOptions place() const { return endpoint_options(options_, hosts_[rank()].address); }
 
   void barrier();
   /// Returns each host's values, by rank. All must give equally many.
@@ -46,8 +48,7 @@ class Team {
   Random random_{0};
 };
 
-/// For a group of all the hosts, whose endpoints are open at these ports.
-GroupOptions group_of(const std::vector<Host>& hosts, const std::vector<uint16_t>& ports, int rank,
-                      const Options& options);
+/// For a group of all the hosts, whose endpoints are open.
+GroupOptions group_of(std::vector<std::string> members, int rank, const Options& options);
 
 }  // namespace taketurns::trial

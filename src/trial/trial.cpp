@@ -74,6 +74,8 @@ Record play(const Options& options) {
     throw team.fail(error);
   } catch (const std::bad_alloc&) {
     throw team.fail({ErrorCode::system, "the jobs need more memory than there is"});
+  } catch (const std::exception& error) {
+    throw team.fail({ErrorCode::system, error.what()});
   }
 }
 

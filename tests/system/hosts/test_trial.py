@@ -88,6 +88,19 @@ def test_it_works_through_public_addresses(world, hosts):
     assert "Every sum was right" in report_of([trial(hosts[rank], *options, "--rank", str(rank)) for rank in range(3)])
 
 
+@pytest.mark.parametrize("own_name", ["10.0.{n}.2", "127.0.1.1"])
+def test_the_hosts_meet_under_their_names_and_play_on_the_chosen_interface(world, hosts, own_name):
+    hosts[0].run(f"ip link add fast type veth peer name fast netns {hosts[1].pid}")
+    for n, host in enumerate(hosts[:2], 1):
+        (world.folder / f"hosts{n}").write_text(f"{own_name.format(n=n)} gpu{n}\n10.0.{3 - n}.2 gpu{3 - n}\n")
+        host.run(f"""mount --bind hosts{n} /etc/hosts; ip address add 10.9.0.{n}/24 dev fast; ip link set fast up
+                     tc qdisc add dev fast root tbf rate 200mbit burst 20k limit 200k""")
+    chosen = ("env", "TAKETURNS_INTERFACE=fast")
+    report = report_of([trial(host, "--hosts", "gpu[1-2]", *QUICK, under=chosen) for host in hosts[:2]])
+    assert "gpu1 (10.9.0.1), gpu2 (10.9.0.2)" in report
+    assert hosts[0].bytes_sent("eth0") < hosts[0].bytes_sent("fast") / 20
+
+
 def test_it_works_over_ipv6(world):
     host = world.host()
     options = ("--hosts", "::1,::1", *QUICK)

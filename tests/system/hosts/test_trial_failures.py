@@ -60,6 +60,24 @@ def test_options_that_cannot_work_fail_all_hosts(hosts, all_have, last_has, caus
         assert cause in failure(process)
 
 
+def test_hosts_that_have_each_others_rank_are_told(hosts):
+    for process in [trial(host, *THREE, *QUICK, "--rank", rank) for host, rank in zip(hosts, "021", strict=True)]:
+        assert "the host with rank 1 is 10.0.3.2, which has place 2 in the list" in failure(process)
+
+
+@pytest.mark.parametrize(
+    ("limits", "cause"),
+    [(("--nofile=100",), "Too many open files"), (("--stack=1000000000", "--as=60000000000"), "cannot start")],
+    ids=["descriptors", "threads"],
+)
+def test_a_host_that_runs_out_is_named_with_the_cause(hosts, limits, cause):
+    options = (*THREE, *SMALL_JOBS, "--jobs", "4", "--connections", "16", "--rounds", "1", "--duration", "6s")
+    short = trial(hosts[2], *options, under=("prlimit", *limits))
+    for process in [trial(host, *options) for host in hosts[:2]]:
+        assert re.search(f"on 10.0.3.2, .*{cause}", failure(process))
+    assert cause in failure(short)
+
+
 @pytest.mark.parametrize("playing", ["taketurns", "tcp"])
 @pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP, signal.SIGINT], ids=lambda fate: fate.name)
 def test_the_others_name_a_host_that_ends_or_freezes(hosts, fate, playing):
@@ -97,6 +115,7 @@ def test_ctrl_c_ends_the_wait_for_other_hosts(hosts, rank):
         ("", "--hosts a,b --compute 5", "--compute"),
         ("", "--hosts a,b --jobs 0", "--jobs"),
         ("SLURM_STEP_NODELIST=a[1-2] SLURM_STEP_TASKS_PER_NODE=8(x2)", "", "--ntasks-per-node 1"),
+        ("TAKETURNS_INTERFACE=ib7", "--hosts ::1,::1 --rank 0", 'TAKETURNS_INTERFACE: no interface "ib7"'),
         ("SLURM_STEP_NODELIST=a[1-2", "", "SLURM_STEP_NODELIST: a bracket is not closed"),
     ],
 )
