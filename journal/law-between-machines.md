@@ -73,3 +73,8 @@ The level therefore went from 7.5 to 11 noises before the runs above. The rest p
 1. Play one ring of six in place of the grid, with more segments in flight, so that a stolen core stalls only its own hop.
 2. Open at the full rate, and with a weight near 1, while a job has met no other.
 3. Record the stalls of such a machine, and replay them in `bench/noisy_path`, whose stolen cores are kinder than these.
+
+## A second question: why does a lone call lose?
+
+The rig's lone call is within a few percent of CUBIC's, so one machine does not show this loss. Is it the plan, the opening, the level or the window?
+Six machines of the same kind play each change by itself, by turns with CUBIC, and record every ack, so that the rig can be made to show it.

@@ -11,8 +11,10 @@ import asyncio
 import contextlib
 import ctypes
 import dataclasses
+import dis
 import functools
 import inspect
+import itertools
 import os
 import signal
 import sys
@@ -166,29 +168,46 @@ def install() -> None:
     if threading.current_thread() is threading.main_thread():
         _wrap_present_handlers()
     else:  # No other may replace a handler, so the main one does it before its next instruction.
-        ctypes.pythonapi.Py_AddPendingCall(_wrap_when_called_back, None)
+        ctypes.pythonapi.Py_AddPendingCall(ctypes.pythonapi.PyObject_IsTrue, ctypes.py_object(_pending_call))
 
 
-@ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.c_void_p)
-def _wrap_when_called_back(_: object) -> int:
-    with hold():
-        _wrap_present_handlers()
-        if (frame := sys._getframe().f_back) and _is_a_handlers(frame):
-            tensors = extension.load().Hold()
-            threading.Thread(target=_end_after, args=(frame, tensors), name="taketurns-hold", daemon=True).start()
-            _secure(tensors)
-    return 0
+class _PendingCall:
+    """Python runs it by asking for its truth, since a callback of ctypes would swallow what a handler raises."""
+
+    def __bool__(self) -> bool:
+        frame, number = sys._getframe().f_back, None
+        try:
+            with hold():
+                _wrap_present_handlers()
+                if frame and (number := _signal_that_begins(frame)):
+                    _hold_tensors_during(frame)
+        except BaseException:  # From a later signal. It keeps that frame from running.
+            if frame and number:
+                _unwrapped(_signal.getsignal(number))(number, frame.f_back)
+            raise
+        return False
 
 
-def _is_a_handlers(frame: FrameType) -> bool:
+_pending_call = _PendingCall()
+
+
+def _signal_that_begins(frame: FrameType) -> int | None:
     """If the main thread has been in one wait, its next instruction may be the first of a handler that is not wrapped.
 
-    Python gives a handler the frame that it interrupts.
+    Python gives a handler the signal's number and the frame that it interrupts.
     """
-    arguments = inspect.getargvalues(frame)
-    rest = arguments.locals.get(arguments.varargs or "")
-    given = [*map(arguments.locals.get, arguments.args), *(rest if type(rest) is tuple else ())]
-    return frame.f_back is not None and any(each is frame.f_back for each in given)
+    code = frame.f_code
+    if code.co_code[frame.f_lasti : frame.f_lasti + 2] != bytes([dis.opmap["RESUME"], 0]) or not frame.f_back:
+        return None
+    names, rest, _, values = inspect.getargvalues(frame)
+    given = itertools.pairwise([*map(values.get, names), *values.get(rest or "", ())])
+    return next((number for number, each in given if each is frame.f_back and type(number) is int), None)
+
+
+def _hold_tensors_during(frame: FrameType) -> None:
+    tensors = extension.load().Hold()
+    threading.Thread(target=_end_after, args=(frame, tensors), name="taketurns-hold", daemon=True).start()
+    _secure(tensors)
 
 
 def _end_after(frame: FrameType, tensors: Any) -> None:
