@@ -1,7 +1,7 @@
 // Groups and their operations.
 #include "base/arguments.h"
 #include "c/boundary.h"
-#include "engine/deliveries.h"
+#include "group/place.h"
 
 using namespace taketurns;
 using namespace taketurns::capi;
@@ -54,7 +54,8 @@ taketurns_result run(taketurns_group* handle, taketurns_operation** operation, c
   const auto started = [&] { return start(required(handle, "group")->group); };
   if (operation != nullptr) return create(operation, [&] { return new taketurns_operation{started()}; });
   return guarded([&] {
-    if (Deliveries::in_callback()) throw Error(ErrorCode::invalid_argument, "a callback cannot wait for an operation");
+    if (collective::Places::is_in_a_callback())
+      throw Error(ErrorCode::invalid_argument, "a callback cannot wait for an operation");
     started().wait();
   });
 }

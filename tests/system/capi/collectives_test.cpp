@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "capi/owned.h"
+#include "taketurns/group.h"
 
 namespace {
 
@@ -131,6 +132,21 @@ TEST_F(CCollectives, ACallThatIsRefusedInALogHandlerStartsNothing) {
     ASSERT_OK(taketurns_all_reduce(group, &value, sizeof value, TAKETURNS_INT32, TAKETURNS_SUM, nullptr));
     EXPECT_EQ(value, 2);
   });
+}
+
+TEST_F(CCollectives, ACallThatIsRefusedInACallbackThatRunsAtOnceStartsNothing) {
+  const taketurns::GroupEndpoint endpoint({{.key = taketurns::Key::generate()}});
+  const taketurns::Operation done = taketurns::Group(endpoint, {.members = {endpoint.address()}}).barrier();
+  int32_t value = 1;
+  done.on_done([&] {
+    EXPECT_THAT(taketurns_group_send(groups_[0], &value, sizeof value, 1, 0, nullptr),
+                FailsWith(TAKETURNS_INVALID_ARGUMENT, "cannot wait"));
+  });
+  OwnedOperation receiving;
+  ASSERT_OK(taketurns_group_receive(groups_[1], &value, sizeof value, 0, 0, &receiving));
+  EXPECT_EQ(taketurns_operation_wait(receiving, 0.5), TAKETURNS_DEADLINE);
+  ASSERT_OK(taketurns_group_send(groups_[0], &value, sizeof value, 1, 0, nullptr));
+  ASSERT_OK(taketurns_operation_wait(receiving, INFINITY));
 }
 
 TEST_F(CCollectives, AGroupShrinksAndTakesTheExcludedRankInAgain) {
