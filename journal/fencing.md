@@ -8,7 +8,8 @@ They left three wrong answers: a replaced process was accepted, a hypervisor cou
 
 ## The decision
 
-No clock admits anybody. A new process takes over on evidence or on a statement, and is otherwise refused with an error that names the statement. [The protocol](../docs/internals/protocol.md#fencing) has the rules.
+No clock admits anybody. Each durable opening must state what keeps rivals out: a launcher's attempts or a shared folder, each with the receiver's name, or `no_rivals`. Without that, the call is refused before it sends or saves anything.
+A new process then takes over on evidence or on a statement, and is otherwise refused with an error that names what it lacks. [The protocol](../docs/internals/protocol.md#fencing) has the rules.
 
 | The new process | What admits it |
 | --- | --- |
@@ -19,7 +20,7 @@ No clock admits anybody. A new process takes over on evidence or on a statement,
 The receiver's lease stays, since it only holds a process back. Without it, a frozen receiver handed a buffered message over in 456 of 1,764 histories of a prototype.
 A new sender no longer waits, since its receiver changes holders in one step. That wait had only served the rules about freezes.
 
-An attempt shows the order, and not whose attempt it is. After a whole job has restarted on new hosts, every worker has a higher one. So a receiver on an empty folder also needs a name, or a cursor that the sender can check.
+An attempt shows the order, and not whose attempt it is. After a whole job has restarted on new hosts, every worker has a higher one. So attempts need a name.
 
 ## Options
 
@@ -28,45 +29,69 @@ An attempt shows the order, and not whose attempt it is. After a whole job has r
 | Design | Histories | A successor delivered | The elder then delivered |
 | --- | --- | --- | --- |
 | Release 0.5 with no statement, on four kinds of folder | 71,232 | 54,173 | 647 |
-| **No statement** | 86,464 | 52,048 | 5,190, all in the last two pairs below |
-| **A launcher's attempts** | 86,464 | 77,824 | 0 |
-| **A shared folder,** with two openings | 21,504 | 16,624 | 0 |
+| No statement, which is now refused. A false `no_rivals` gives the same. | 86,464 | 52,048 | 5,190 |
+| **A launcher's attempts,** with or without `accepts_new_peer` | 86,464 | 77,824 | 0 |
+| **A shared folder,** likewise, with two openings | 21,504 | 16,624 | 0 |
+| **A true `no_rivals`,** with two openings | 5,376 | 2,883 | 0 |
+| The same, with `accepts_new_peer` | 5,376 | 5,376 | 0 |
 
-With attempts the search also requires that the last two processes deliver in the end, whatever was lost. An earlier version also passed all 86,464 with a shared folder.
+With a true statement, the search also requires that the last two processes deliver in the end. With attempts or `accepts_new_peer`, that holds whatever was lost.
+The tests play only two openings with `accepts_new_peer`. The figure for three is from one run.
 We took out ten of the rules, one at a time. Tests failed for nine, and the tenth has since got one.
 
-**Requiring a statement of every program** would make the second row impossible to write. We did not, since the statement that a plain program would add is `accepts_new_peer`, which is weaker than the default:
-it lets any new process in. A history in which every process restarts on its own folder has no live predecessor, so there the default is exact.
+### Why there is no default
 
-The second row is worse than release 0.5's in one class. In 5,088 of its 5,190 histories the elder had never attached, and 0.5 refused such a process if it had been frozen for 0.8 s.
-That rule failed every healthy sender that was paused before its receiver first started, which is the same history. The other classes shrank, since a successor on a copy or an empty folder is now refused at once.
+Our first version kept one, and refused only an end that was known to have a predecessor. We argued that a plain program would add `accepts_new_peer`, which is weaker than that default.
+That was a wrong guess, since the word that states a fact need not be the one that lifts the checks. The default also took two protections of release 0.5 away without an error: the ages and the tours.
+
+A safe default would have to refuse each moment at which these pairs begin. In each, the processes that go on have had the same calls, packets and files.
+
+| The wrong history | Its healthy twin | What a default would refuse |
+| --- | --- | --- |
+| Two ends start from nothing on empty folders, while an elder lives. Its own peer is then wiped or restored. In 5,088 of the 5,190, the elder had never attached. | For the two, a first start. For the elder, a peer that was late or down. | Every first start |
+| A successor starts on a clone of the elder's disk, and the peer is then restored to before it. | For the successor, a reboot. For the elder, a peer that was down. | Every start after a reboot |
+| The address of a new stream leads to another worker, which opens the same stream with the same key. | It leads to the right one. | Every first start |
+
+So every program needs a statement once anyway. One that is asked for only at those moments would let an upgraded job run until its first reboot, and fail then. We ask at each opening.
+
+`no_rivals` is one word for both facts, so that most programs upgrade by one argument. It changes no verdict. We could have deleted the rules about folders, since a true statement needs none of them.
+But they stop a false one in all but 5,190 of the 52,048 histories, and a launcher whose count goes back, so they stay.
+
+An ephemeral stream needs no statement. It has no state to which a wrong receiver could add, and claims no peer but the process that has the address, key and name, as a TCP connection does. A `receiver_name` narrows that.
 
 | Tried or considered | Why not |
 | --- | --- |
+| Take `accepts_new_peer` for the statement | Programs of release 0.5 set it while ages still stopped their predecessors. They would lose that without an error. |
+| Take `attempt = 0` for it | It is true of a launcher that kills first, but says nothing of other workers, and a reader cannot tell it from a count that was forgotten. |
+| Accept `attempt` without `peer_attempt` | The elder delivered in 144 of 21,504 histories. |
+| Accept counts at one end and a shared folder at the other | In 144 again, since the folder tells nothing of the counting end. So the Offer names its kind of statement. |
 | Admit any process that has the holder's lock, even with an empty state | About 50 tests of lost states would have needed no change. But an elder that has attached could then go on with a receiver that was wiped twice, which 0.5 refused. |
 | Treat a copy like a reboot | It needs no name for the folder. But a copy is how a successor usually starts beside a live predecessor, and a restored peer would then serve that one. |
 | Name a folder by its time of birth alone | It would admit the holder's own folder on a mount that renumbers its inodes, which is refused now. But where a file system reports one time for all folders, or copies keep it, every copy would pass. |
 | Prove descent by the last two incarnations in the state, as 0.5 did | Three power cuts in a row break the chain. A count of openings has no such limit. |
 | Let two ends resume at their cursors on empty folders | Our first version did. Four scripts of a replaced pair start their successors in just that way, and tours had stopped those. A cursor shows that there was a predecessor, so it is now refused. |
-| A worker's name on the endpoint, always required | A program that must invent a name gives every worker the same one. The stream's option costs nothing where names are unique already. |
+| A worker's name on the endpoint, always required | A program that must invent a name gives every worker the same one. `no_rivals` costs less where names are unique already. |
 | Take the attempt from the launcher's environment | `TORCHELASTIC_RESTART_COUNT` is counted on each host, and starts at zero on a new one. |
 | Take the shared folder's number within the opening call | A call that is then refused would have ended the running stream, and a hung folder would block the caller. The stream takes it in the background, and deals with no peer until then. |
 | Look at the shared folder only at each commit | A replaced pair would still hand messages over. So the lease depends on a look too. |
 
 ## What cannot be told apart
 
-In each pair, the processes that go on have had the same calls, packets and files. So a rule that stops the first history also fails the second.
+These are all the [limits of the promises](../docs/promises.md#limits). In each pair, the library's part that must decide has had the same calls, packets, files and clock readings.
+It is deterministic in those, so a rule that stops the first history also fails the second, which the promises require to work.
 
-| The wrong history | Its healthy twin | What ends it |
-| --- | --- | --- |
-| Both ends were replaced, and reach each other. | Both were suspended, or cut off from their launcher. | `attempts_folder` |
-| The address or name of a new stream leads to another worker, which opens the same stream with the same key. | It leads to the right one. | `receiver_name` |
-| A receiver is frozen after `receive`, or its pause is hidden from its clock. Nothing of that is acknowledged. | It is slow. | A conditional write of the effect |
-| Two ends start from nothing on empty folders, while an elder lives. Its own peer is then wiped or restored. | For the two, a first start. For the elder, a peer that was late or down. | Attempts |
-| A successor starts on a clone of the elder's disk, and the peer is then restored to before it. | For the successor, a reboot. For the elder, a peer that was down. | Attempts |
-
-The last two are the first pair again, in that both ends have lost their place. Neither can be closed by default unless every first start and every reboot needs a statement.
-The second is closed by default for any sender that has attached once.
+| The wrong history | Its healthy twin | Why nothing differs | What ends it |
+| --- | --- | --- | --- |
+| A statement is false, or a source changes after it was read. | It is true, and the source stays. | The [pairs above](#why-there-is-no-default) show it for `no_rivals`, and for attempts that all stay zero. The library is given no byte of the earlier source again. | A true statement |
+| A whole job is restored, with its cursor. | It runs on from that checkpoint for the first time. | All files and cursors are the checkpoint's. [More](what-only-the-application-knows.md#what-remains) | Nothing, but the effects were lost too. |
+| Both ends were replaced, and reach each other. | Both were suspended, or cut off from their launcher. | No packet of a successor reaches either, and their attempts were the latest at their openings. | `attempts_folder` |
+| A receiver is frozen after `receive` has returned, and acts after its successor has. | It acts at once. | The library's last step is the return, and the freeze comes after it. | A conditional write of the effect |
+| A receiver's pause is hidden from its clock, and `receive` returns a buffered message. | There was no pause. | Its lease reads the same, and no packet need arrive between its waking and the call. Asking the sender for each message would only move the pause to after the answer. | The same |
+| A C++ callback hands its collective to another thread, and that meets another call. | A plain thread makes that call while an unrelated callback runs. | The library cannot see who gave a thread its work. [More](places-for-callbacks.md#what-remains) | Starting it in the callback |
+| C++ attaches a callback to a future that this backend did not give it. It runs at once on rank 0, and meets rank 1's plain call. | Both ranks mean those calls to meet. | A backend cannot see a callback before it runs. [More](places-for-callbacks.md#what-remains) | Attaching in Python, or to `Work::getFuture()` |
+| A hook receives on a tag that its own callback will use too, and gets the message of another rank's callback. | Its own callback receives nothing. | That callback has not begun, and may need a rank that waits for this hook. [More](callbacks-of-hooks.md#what-remains) | A tag or group for the callbacks |
+| A signal handler reads a tensor while another thread waits for that call, or while a callback has run for 5 s. | The handler joins that thread, or holds a lock that the callback needs. | The backend sees neither reads nor joins, and holding the thread back hangs the twin. [More](detours-for-collectives.md#what-stays) | A handler that only sets a flag |
+| A handler reads a tensor, waits for the call or its callbacks, and reads again. | It waits in order to get the result. | The calls are the same, and only the reads differ. | The same |
 
 ## What the searches found
 
@@ -90,7 +115,8 @@ In the other, no Hello was answered while one path stayed dead. That has nothing
 | Case | Release 0.5 | Now |
 | --- | --- | --- |
 | A sender on a new folder, or after a reboot | It waited 3.25 s. | At once |
-| An end on an empty folder or a copy, with no statement | It went on, at times only after its peer was reopened. | `fenced` |
+| A durable opening with no statement | It opened. | `invalid_argument` |
+| An end on an empty folder or a copy, without a higher attempt or `accepts_new_peer` | It went on, at times only after its peer was reopened. | `fenced` |
 | A pause before the first attachment, or while the peer is down | `fenced` | It goes on. |
 | A standby that was opened before the holder | `fenced` until it was reopened | It takes over by its attempt. |
 | Data after a cut of over 3 s | 0.5 s later for each other address of the name, and up to 8 s if the name server hung | At once |

@@ -30,7 +30,7 @@ std::shared_ptr<Endpoint> endpoint_on(size_t first_processor, size_t lanes, int 
 /// With a `state` folder, the streams are durable.
 Carrier over_taketurns(std::string name, Burst& burst, int mtu, size_t streams, size_t lanes, Bytes message,
                        const std::filesystem::path& state = {}) {
-  const StreamOptions stream_options{.durable = !state.empty(), .at_least_once = true};
+  const StreamOptions stream_options{.durable = !state.empty(), .no_rivals = true, .at_least_once = true};
   const size_t each = std::max<size_t>(1, burst.source().size() / streams / message.count());
   const auto addresses = make_shared_memory<Address>(streams);
   const auto prepare_receiving = [&] {

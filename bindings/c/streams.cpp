@@ -1,6 +1,7 @@
 // Senders and receivers.
 #include "base/arguments.h"
 #include "c/boundary.h"
+#include "stream/stream_options.h"
 
 using namespace taketurns;
 using namespace taketurns::capi;
@@ -14,17 +15,19 @@ constexpr taketurns_stream_options kDefaultOptions{};
 taketurns_cursor to_c(const Cursor& place) { return std::bit_cast<taketurns_cursor>(place); }
 
 template <typename Options>
-Options common_options(const taketurns_stream_options& given) {
+Options common_options(const char* name, const taketurns_stream_options& given) {
   Options options;
   options.durable = given.durable;
   options.seekable = given.seekable;
   options.accepts_new_peer = given.accepts_new_peer;
-  options.attempt = given.attempt;
-  options.peer_attempt = given.peer_attempt;
+  options.no_rivals = given.no_rivals;
+  if (given.counts_attempts || given.attempt != 0) options.attempt = given.attempt;
+  if (given.counts_attempts || given.peer_attempt != 0) options.peer_attempt = given.peer_attempt;
   if (given.attempts_folder != nullptr) options.attempts_folder = given.attempts_folder;
   if (given.receiver_name != nullptr) options.receiver_name = given.receiver_name;
   if (given.timeout != 0) options.timeout = seconds_argument(given.timeout, "timeout");
   if (given.resume_from) options.resume_from = from_c(*given.resume_from);
+  require_statement(required(name, "name"), options, "`attempt` and `peer_attempt`, with `counts_attempts`");
   return options;
 }
 
@@ -73,7 +76,7 @@ taketurns_result taketurns_sender_open_sized(size_t options_size, taketurns_endp
                                              taketurns_sender** sender) {
   return create(sender, [&] {
     const auto given = options ? read_options(options, options_size) : kDefaultOptions;
-    auto chosen = common_options<SenderOptions>(given);
+    auto chosen = common_options<SenderOptions>(name, given);
     chosen.urgent = given.urgent;
     chosen.checks_source = given.checks_source;
     if (given.source_version != nullptr) chosen.source_version = given.source_version;
@@ -177,7 +180,7 @@ taketurns_result taketurns_receiver_open_sized(size_t options_size, taketurns_en
                                                const taketurns_stream_options* options, taketurns_receiver** receiver) {
   return create(receiver, [&] {
     const auto given = options ? read_options(options, options_size) : kDefaultOptions;
-    auto chosen = common_options<ReceiverOptions>(given);
+    auto chosen = common_options<ReceiverOptions>(name, given);
     if (given.window != 0) chosen.window = bytes_argument(given.window);
     chosen.at_least_once = given.at_least_once;
     if (given.posted_only) chosen.window = Bytes(0);

@@ -57,7 +57,8 @@ int main(int argc, char** argv) try {
                          .state_folder = folder / "streams"});
 
   Saved saved = load(folder);
-  tt::Receiver receiver = endpoint.open_receiver("numbers", {{.durable = true, .resume_from = saved.cursor}});
+  tt::Receiver receiver =
+      endpoint.open_receiver("numbers", {{.durable = true, .no_rivals = true, .resume_from = saved.cursor}});
   while (!saved.cursor.ended) {
     const tt::Message message = receiver.receive(tt::kForever);  // The stream's own timeout covers a dead sender.
     for (const std::byte byte : message.payload.bytes) saved.total += std::to_integer<uint64_t>(byte);

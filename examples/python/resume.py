@@ -16,8 +16,8 @@ def run(folder: Path, lines: list[bytes]) -> None:
         taketurns.Endpoint(KEY, "127.0.0.1:0", state_folder=folder / "sender") as here,
         taketurns.Endpoint(KEY, "127.0.0.1:0", state_folder=folder / "receiver") as there,
     ):
-        receiver = there.open_receiver("lines", durable=True, resume_from=cursor)
-        sender = here.open_sender(there.address, "lines", durable=True)
+        receiver = there.open_receiver("lines", durable=True, no_rivals=True, resume_from=cursor)
+        sender = here.open_sender(there.address, "lines", durable=True, no_rivals=True)
 
         digest = 0
         for line in lines[: sender.queued.messages]:  # Without this, send() is refused.

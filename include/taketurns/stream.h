@@ -128,6 +128,10 @@ struct StreamOptions {
   /// A durable stream keeps a cursor in the state folder and outlives restarts. An ephemeral one fails at a restart.
   /// Both ends must agree.
   bool durable = false;
+  /// States of both ends that each process is dead before its successor starts, and that no other worker opens a stream
+  /// of this name and `receiver_name`. A durable stream needs either this, or attempts and a `receiver_name`, and is
+  /// otherwise refused with Error(invalid_argument). Both ends must agree.
+  bool no_rivals = false;
   /// The stream fails once the peer has been silent, or either end's disk has not answered, for this long. A time under
   /// 0.5 s counts as that.
   Duration timeout = std::chrono::seconds(30);
@@ -147,18 +151,17 @@ struct StreamOptions {
   /// For an ephemeral stream whose peer is monitored otherwise: it sends nothing while all is acknowledged. Once it has
   /// opened, only a sender with data notices a silence, after 1.4 s. Both ends must agree.
   bool sleeps_when_idle = false;
-  /// A durable end that restarts on its own state folder needs none of the next four. One on an empty folder, or on a
-  /// copy, takes over only if the application says that it may, and the stream otherwise fails with Error(fenced).
-  /// This says so for both ends: each earlier process is dead, and no other worker opens a stream of this name.
+  /// A durable end on an empty state folder, or on a copy, takes over only with a higher attempt, and the stream
+  /// otherwise fails with Error(fenced). With this at either end, it needs none.
   bool accepts_new_peer = false;
-  /// How often the launcher has restarted or replaced this end's process, and the peer's. A higher attempt takes over.
-  /// Give both, so that an end which has lost its state still refuses the peer's earlier attempts.
-  uint32_t attempt = 0;
-  uint32_t peer_attempt = 0;
+  /// How often the launcher has restarted or replaced this end's process, and the peer's, from zero. A higher attempt
+  /// takes over. Give both, so that an end which has lost its state still refuses the peer's earlier attempts.
+  std::optional<uint32_t> attempt;
+  std::optional<uint32_t> peer_attempt;
   /// In place of those two: a folder that exists, and that all hosts of both ends share. Each opening takes the next
   /// attempt there and ends all earlier ones, even if they reach each other and no successor.
   std::string attempts_folder;
-  /// Names the receiving worker, for streams whose name other workers open too. Ends that differ in this never attach.
+  /// Names the receiving worker, as no other is named. Ends that differ in this never attach.
   std::string receiver_name;
   /// Lets a durable sender resume or seek without reading the earlier part of its source. Give any text that changes
   /// whenever that part may have, such as a run's ID. Both ends save the stream's first, and a later sender with

@@ -182,6 +182,8 @@ typedef struct taketurns_stream_options {
   bool at_least_once;          ///< For receivers.
   const char* attempts_folder;
   const char* receiver_name;
+  bool counts_attempts;  ///< `attempt` and `peer_attempt` are your launcher's, even if they are zero.
+  bool no_rivals;
 } taketurns_stream_options;
 
 typedef struct taketurns_sender taketurns_sender;

@@ -24,8 +24,9 @@ FlowEnd::FlowEnd(const FlowHost& host, FlowContent content, uint32_t peer, const
 
 void FlowEnd::fill_in(StreamOptions& options, std::function<void()> on_change) const {
   options.durable = host_.durable;
-  options.timeout = kForever;       // A job waits through any outage.
-  options.accepts_new_peer = true;  // A worker is dead before its successor starts, and a stream's name is its own.
+  options.timeout = kForever;  // A job waits through any outage.
+  options.accepts_new_peer = true;
+  options.no_rivals = true;  // A worker is dead before its successor starts, and a stream's name is its own.
   options.on_change = std::move(on_change);
 }
 

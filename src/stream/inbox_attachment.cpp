@@ -46,18 +46,22 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   };
   const Detached not_now = detached(
       offer.binding, fence_.is_foreign(offer.credentials) ? Detached::Cause::foreign : Detached::Cause::not_now);
-
-  if (offer.durable != durable_) {
-    constexpr std::string_view kCause = "one end is durable and the other is not";
+  const auto refuse_options = [&](std::string_view cause) {
     refusal_.emplace(ErrorCode::incompatible,
-                     fmt::format("the sender at {} was refused: {}", to_string(session.peer()), kCause));
-    return reset(ErrorCode::incompatible, kCause);
-  }
+                     fmt::format("the sender at {} was refused: {}", to_string(session.peer()), cause));
+    return reset(ErrorCode::incompatible, cause);
+  };
+
+  if ((offer.safeguard != Safeguard::none) != durable_)
+    return refuse_options("one end is durable and the other is not");
   if (is_stranger(offer)) {
     const std::string cause = fmt::format("the sender at {} asks for another receiver", to_string(session.peer()));
     refusal_.emplace(ErrorCode::peer_silent, cause + ". Both ends must give the same `receiver_name`");
     return reject(Detached{offer.binding, Detached::Cause::stranger});
   }
+  // Each end learns of the other's latest attempt only in its own way.
+  if (offer.safeguard != safeguard_)
+    return refuse_options("both ends must have the same one of `no_rivals`, `attempt` and `attempts_folder`");
   if (!durable_) {
     if (offer.credentials.epoch != 0 && offer.credentials.peer_incarnation != own.incarnation) {
       if (predecessor_ && predecessor_->sender == offer.credentials.incarnation)

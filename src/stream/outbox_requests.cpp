@@ -177,7 +177,7 @@ void Outbox::prove_source_if_idle() {
 Offer Outbox::offer() const {
   return {.binding = binding_,
           .name = name_,
-          .durable = durable_,
+          .safeguard = safeguard_,
           .credentials = fence_.credentials(),
           .receiver_name = receiver_name_,
           .dialled = durable_ ? flow_.peer_name() : 0,

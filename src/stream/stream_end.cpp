@@ -15,36 +15,18 @@ constexpr std::string_view kUnproven =
     "set `accepts_new_peer`, if each earlier process is dead";
 static_assert(kUnproven.size() <= Reset::kMaxReason);
 
-// Checks the options, and returns the disk that they call for.
-Disk* disk_for(Context& context, const std::string& name, const StreamOptions& options) {
-  const auto require = [&](bool condition, std::string_view cause) {
-    if (!condition) throw Error(ErrorCode::invalid_argument, fmt::format("cannot open stream \"{}\": {}", name, cause));
-  };
-  require(!name.empty() && name.size() <= kMaxStreamNameLength,
-          fmt::format("a name has 1 to {} bytes", kMaxStreamNameLength));
-  require(options.timeout > Duration{}, "the timeout must be positive");
-  require(options.durable || !(options.resume_from || options.seekable), "only a durable stream can resume or seek");
-  const bool counts_attempts = options.attempt != 0 || options.peer_attempt != 0;
-  require(options.durable || (!counts_attempts && options.attempts_folder.empty()),
-          "only a durable stream has attempts");
-  require(!counts_attempts || options.attempts_folder.empty(), "give either the attempts or a folder for them");
-  require(options.attempts_folder.find('\0') == std::string::npos, "a folder's name has no zero byte");
-  require(is_possible(options.resume_from.value_or(Cursor{})), "no stream can have reached the cursor to resume from");
-  require(!options.durable || context.platform.disk != nullptr, "a durable stream needs a state folder");
-  return options.durable ? &context.disk : nullptr;
-}
-
 Credentials new_incarnation(Context& context, const SavedState& saved, const StreamOptions& options) {
   Credentials own{.highest_epoch = saved.highest_epoch, .peer_epoch = saved.peer_epoch};
   context.platform.crypto.randomize(std::as_writable_bytes(std::span(&own.incarnation, 1)));
   own.incarnation |= 1;
   own.identity = saved.identity != 0 || !options.durable ? saved.identity : own.incarnation;
   own.peer_identity = saved.peer.identity;
-  if (options.durable) own.origin = {context.disk.lock(), context.disk.folder(), saved.openings + 1, options.attempt};
+  const uint32_t attempt = options.attempt.value_or(0);
+  if (options.durable) own.origin = {context.disk.lock(), context.disk.folder(), saved.openings + 1, attempt};
   own.accepts_new_peer = options.accepts_new_peer;
-  own.has_unknown_past = saved.peer_epoch == 0 && options.resume_from.value_or(Cursor{}).messages > 0 &&
-                         options.attempt == 0 && options.attempts_folder.empty();
-  own.peer_attempt = options.peer_attempt;
+  own.has_unknown_past = saved.peer_epoch == 0 && options.resume_from.value_or(Cursor{}).messages > 0 && attempt == 0 &&
+                         options.attempts_folder.empty();
+  own.peer_attempt = options.peer_attempt.value_or(0);
   return own;
 }
 
@@ -54,6 +36,7 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
     : context_(context),
       name_(std::move(name)),
       durable_(options.durable),
+      safeguard_(safeguard_of(options)),
       seekable_(options.seekable),
       sleeps_when_idle_(options.sleeps_when_idle && !durable_),
       receiver_name_(extend_crc(0, std::as_bytes(std::span(options.receiver_name)))),
@@ -61,12 +44,13 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
       heartbeat_slack_(std::chrono::milliseconds(options.slow_heartbeat ? 1400
                                                  : sleeps_when_idle_    ? 600
                                                                         : 0)),
-      guard_(disk_for(context, name_, options) != nullptr && !options.attempts_folder.empty()
-                 ? std::make_unique<AttemptGuard>(context.disk, name_, role, options)
-                 : nullptr),
+      guard_(!options.attempts_folder.empty() ? std::make_unique<AttemptGuard>(context.disk, name_, role, options)
+                                              : nullptr),
       ledger_(
-          guard_ ? guard_.get() : disk_for(context, name_, options), name_, role, options.resume_from,
-          [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
+          guard_     ? static_cast<Disk*>(guard_.get())
+          : durable_ ? &context.disk
+                     : nullptr,
+          name_, role, options.resume_from, [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
       fence_(new_incarnation(context, ledger_.saved(), options), ledger_.saved().holder, context.clock,
              durable_ && role == "sender"),
       peer_role_(role == "sender" ? "receiver" : "sender"),

@@ -5,6 +5,7 @@
 #include "durable/digest.h"
 #include "durable/ledger.h"
 #include "stream/liveness.h"
+#include "stream/stream_options.h"
 
 namespace taketurns {
 
@@ -14,12 +15,6 @@ inline constexpr std::string_view kNewReceiver =
     "a "
     "higher `attempt`, and give both ends the same `receiver_name`. Or set `accepts_new_peer`, if each earlier process "
     "is dead and no other worker opens a stream of this name";
-
-/// The timeout has a lower limit, because heartbeats are too far apart for a shorter one.
-inline Duration timeout_of(const StreamOptions& options) {
-  return std::clamp<Duration>(options.timeout, std::chrono::milliseconds(options.slow_heartbeat ? 3000 : 500),
-                              kForever);
-}
 
 /// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
 class StreamEnd : private SessionWatch::Member {
@@ -41,7 +36,7 @@ class StreamEnd : private SessionWatch::Member {
   virtual bool is_asleep() const = 0;
 
  protected:
-  /// `role` is "sender" or "receiver".
+  /// `role` is "sender" or "receiver". The options have passed check_options().
   StreamEnd(Context& context, std::string name, const StreamOptions& options, std::string_view role);
 
   virtual std::optional<Address> peer() const = 0;
@@ -131,6 +126,7 @@ class StreamEnd : private SessionWatch::Member {
   Context& context_;
   const std::string name_;
   const bool durable_;
+  const Safeguard safeguard_;
   const bool seekable_;
   const bool sleeps_when_idle_;
   const uint64_t receiver_name_;  // See Offer.

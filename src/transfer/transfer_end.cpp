@@ -63,7 +63,8 @@ FileThread::Handlers TransferEnd::failure_handlers() {
 void TransferEnd::set_stream_options(StreamOptions& stream, std::function<void()> on_change) const {
   stream.durable = true;
   stream.seekable = true;
-  stream.accepts_new_peer = true;  // The name and the compared bytes show whose file it holds.
+  // The name and the compared bytes show whose file it holds, so a rival could bring only the same bytes.
+  stream.no_rivals = stream.accepts_new_peer = true;
   stream.timeout = options_.timeout;
   stream.on_change = std::move(on_change);
 }

@@ -51,13 +51,16 @@ struct Credentials {
   }
 };
 
+/// What the application has stated about its processes. Only an ephemeral stream has none.
+enum class Safeguard : uint8_t { none, no_rivals, counts, shared_folder };
+
 /// The sender asks to attach a stream. The reply is an Answer, a Detached or a Reset.
 struct Offer {
   static constexpr int kType = 16;
 
   Binding binding;
   std::string_view name;
-  bool durable = false;
+  Safeguard safeguard = Safeguard::none;
   Credentials credentials;
   uint64_t receiver_name = 0;   // A checksum of that option, or zero.
   uint64_t dialled = 0;         // See KnownPeer.
@@ -70,7 +73,7 @@ struct Offer {
   bool has_saved_itself = false;
 
   static void fields(auto& self, auto& codec) {
-    codec(self.binding, self.name, self.durable, self.credentials, self.receiver_name, self.dialled,
+    codec(self.binding, self.name, self.safeguard, self.credentials, self.receiver_name, self.dialled,
           self.knows_receiver, self.acknowledged_bytes, self.round, self.age, self.seekable, self.has_saved_itself);
     if (codec.has_more(self.source_version != 0)) codec(self.source_version);
   }

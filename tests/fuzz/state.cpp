@@ -60,7 +60,7 @@ void play(FuzzedDataProvider& input) {
   Machine& b = bed.add_machine();
   put_state(input, a, "sender");
   put_state(input, b, "receiver");
-  const StreamOptions options{.durable = true, .timeout = 500ms, .seekable = input.ConsumeBool()};
+  const StreamOptions options{.durable = true, .no_rivals = true, .timeout = 500ms, .seekable = input.ConsumeBool()};
   const Sink& sink = b.open_sink(options);
   SendStream& sender = a.open_sender(b, options);
   bool has_awaited = false;

@@ -74,7 +74,7 @@ void play(FuzzedDataProvider& input) {
     machine->restart();
   }
   const bool durable = input.ConsumeBool();
-  const StreamOptions options{.durable = durable, .seekable = durable && input.ConsumeBool()};
+  const StreamOptions options{.durable = durable, .no_rivals = true, .seekable = durable && input.ConsumeBool()};
   const Sink& sink = b.open_sink(options);
   SendStream& sender = a.open_sender(b, options);
   static const std::vector<std::vector<std::byte>> messages = {random_bytes(5000), {}, random_bytes(30)};

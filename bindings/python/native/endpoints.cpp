@@ -35,11 +35,13 @@ EndpointOptions options_of(const Key& key, const std::string& listen, int lanes,
           .interfaces = interfaces};
 }
 
-StreamOptions stream_options(bool durable, bool seekable, double timeout, const std::optional<Cursor>& resume_from,
-                             bool accepts_new_peer, uint32_t attempt, uint32_t peer_attempt,
+StreamOptions stream_options(bool durable, bool no_rivals, bool seekable, double timeout,
+                             const std::optional<Cursor>& resume_from, bool accepts_new_peer,
+                             std::optional<uint32_t> attempt, std::optional<uint32_t> peer_attempt,
                              const std::optional<std::filesystem::path>& attempts_folder,
                              const std::string& receiver_name) {
   return {.durable = durable,
+          .no_rivals = no_rivals,
           .timeout = seconds_argument(timeout, "timeout"),
           .resume_from = resume_from,
           .seekable = seekable,
@@ -73,15 +75,16 @@ auto constructor(Self* (*open)(EndpointOptions, Own...), EndpointOptions (*read_
 }
 
 Holder<SharedSender> open_sender(Endpoint& endpoint, const std::string& peer, const std::string& name, bool durable,
-                                 bool seekable, double timeout, const std::optional<Cursor>& resume_from,
-                                 bool accepts_new_peer, uint32_t attempt, uint32_t peer_attempt,
+                                 bool no_rivals, bool seekable, double timeout,
+                                 const std::optional<Cursor>& resume_from, bool accepts_new_peer,
+                                 std::optional<uint32_t> attempt, std::optional<uint32_t> peer_attempt,
                                  const std::optional<std::filesystem::path>& attempts_folder,
                                  const std::string& receiver_name, bool urgent, std::optional<uint64_t> queue_limit,
                                  std::optional<uint64_t> uncommitted_limit, const std::string& source_version,
                                  bool checks_source) {
   const std::optional<Bytes> limit = queue_limit ? std::optional(bytes_argument(*queue_limit)) : std::nullopt;
-  SenderOptions options{stream_options(durable, seekable, timeout, resume_from, accepts_new_peer, attempt, peer_attempt,
-                                       attempts_folder, receiver_name),
+  SenderOptions options{stream_options(durable, no_rivals, seekable, timeout, resume_from, accepts_new_peer, attempt,
+                                       peer_attempt, attempts_folder, receiver_name),
                         urgent};
   options.source_version = source_version;
   options.checks_source = checks_source;
@@ -90,13 +93,14 @@ Holder<SharedSender> open_sender(Endpoint& endpoint, const std::string& peer, co
       without_gil([&] { return new SharedSender(endpoint.open_sender(peer, name, options, limit)); }));
 }
 
-Holder<SharedReceiver> open_receiver(Endpoint& endpoint, const std::string& name, bool durable, bool seekable,
-                                     double timeout, const std::optional<Cursor>& resume_from, bool accepts_new_peer,
-                                     uint32_t attempt, uint32_t peer_attempt,
+Holder<SharedReceiver> open_receiver(Endpoint& endpoint, const std::string& name, bool durable, bool no_rivals,
+                                     bool seekable, double timeout, const std::optional<Cursor>& resume_from,
+                                     bool accepts_new_peer, std::optional<uint32_t> attempt,
+                                     std::optional<uint32_t> peer_attempt,
                                      const std::optional<std::filesystem::path>& attempts_folder,
                                      const std::string& receiver_name, uint64_t window, uint64_t max_message,
                                      bool at_least_once) {
-  ReceiverOptions options{stream_options(durable, seekable, timeout, resume_from, accepts_new_peer, attempt,
+  ReceiverOptions options{stream_options(durable, no_rivals, seekable, timeout, resume_from, accepts_new_peer, attempt,
                                          peer_attempt, attempts_folder, receiver_name),
                           bytes_argument(window), bytes_argument(max_message)};
   options.at_least_once = at_least_once;
@@ -175,10 +179,10 @@ auto keeping_endpoint(Holder<Stream> (*open)(Endpoint&, Arguments...)) {
 template <typename Open, typename... Names>
 auto opener(py::class_<Endpoint, Holder<Endpoint>>& type, const char* name, Open open, const Names&... names) {
   return [=, &type](const auto&... own_options) {
-    type.def(name, keeping_endpoint(open), names..., py::kw_only(), "durable"_a = false, "seekable"_a = false,
-             "timeout"_a = to_seconds(StreamOptions().timeout), "resume_from"_a = py::none(),
-             "accepts_new_peer"_a = false, "attempt"_a = 0, "peer_attempt"_a = 0, "attempts_folder"_a = py::none(),
-             "receiver_name"_a = "", own_options...,
+    type.def(name, keeping_endpoint(open), names..., py::kw_only(), "durable"_a = false, "no_rivals"_a = false,
+             "seekable"_a = false, "timeout"_a = to_seconds(StreamOptions().timeout), "resume_from"_a = py::none(),
+             "accepts_new_peer"_a = false, "attempt"_a = py::none(), "peer_attempt"_a = py::none(),
+             "attempts_folder"_a = py::none(), "receiver_name"_a = "", own_options...,
              "The two ends of a stream find each other by name, and may open in either order.");
   };
 }

@@ -11,7 +11,7 @@ from check import *
 records = [b"%03d" % number * 1000 for number in range(40)]
 async def main():
     endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-    sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=10, queue_limit=10_000, source_version="1")
+    sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, seekable=True, timeout=10, queue_limit=10_000, source_version="1")
     while True:
         sends = [asyncio.create_task(aio.send(sender, record)) for record in records[sender.queued.messages:]]
         try:
@@ -30,7 +30,7 @@ cat >receiver.py <<'J'
 import taketurns as tt
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver, got = endpoint.open_receiver("s", durable=True, seekable=True, timeout=10), []
+receiver, got = endpoint.open_receiver("s", durable=True, no_rivals=True, seekable=True, timeout=10), []
 while not (message := receiver.receive()).ended:
     got.append(int(bytes(message.data[:3])))
     if len(got) % 20 == 0: receiver.commit(message.end)

@@ -11,17 +11,17 @@ from check import *
 role, names = sys.argv[1], [f"shard-{number}" for number in range(1500)]
 endpoint = tt.Endpoint(tt.Key.from_file("key"), f"127.0.0.1:{7000 + (role == 'sender')}", state_folder=role)
 if role == "sender":
-    senders = [endpoint.open_sender("127.0.0.1:7000", name, durable=True) for name in names]
+    senders = [endpoint.open_sender("127.0.0.1:7000", name, durable=True, no_rivals=True) for name in names]
     for sender in senders:
         sender.send(b"step")
     hear("done")
     sys.exit()
-receivers = [endpoint.open_receiver(name, durable=True, at_least_once=True) for name in names]
+receivers = [endpoint.open_receiver(name, durable=True, no_rivals=True, at_least_once=True) for name in names]
 ends = [receiver.receive().end for receiver in receivers]
 for receiver, end in [] if CONTROL else zip(receivers, ends):
     receiver.start_commit(end)
 try:
-    endpoint.open_receiver("one-more", durable=True, timeout=3, at_least_once=True).close()
+    endpoint.open_receiver("one-more", durable=True, no_rivals=True, timeout=3, at_least_once=True).close()
     verdict(False, "the stream was opened")
 except tt.StorageError as error:
     verdict(True, error)

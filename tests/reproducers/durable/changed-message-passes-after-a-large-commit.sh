@@ -8,7 +8,7 @@ cat >sender.py <<'J'
 import sys, taketurns as tt
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=4, resume_from=tt.Cursor())
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, seekable=True, timeout=4, resume_from=tt.Cursor())
 if sys.argv[1] == "first":
     for number in range(1000):
         sender.send(b"old %03d" % number)
@@ -28,7 +28,7 @@ import sys, taketurns as tt
 from check import *
 from stated import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver, count = endpoint.open_receiver("s", durable=True, seekable=True, timeout=4, **ACCEPTS_NEW_PEER), int(sys.argv[1])
+receiver, count = endpoint.open_receiver("s", durable=True, no_rivals=True, seekable=True, timeout=4, **ACCEPTS_NEW_PEER), int(sys.argv[1])
 for number in range(1, count + 1):
     end = receiver.receive().end
     if number == count or CONTROL and number % 100 == 0: receiver.commit(end)

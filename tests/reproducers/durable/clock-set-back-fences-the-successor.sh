@@ -17,7 +17,7 @@ C
 cat >sender.py <<'J'
 import os, sys, time, taketurns as tt
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=8, source_version="1")
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, seekable=True, timeout=8, source_version="1")
 while True:
     try:
         for number in range(sender.queued.messages, 20):
@@ -33,7 +33,7 @@ cat >receiver.py <<'J'
 import os, sys, taketurns as tt
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder=sys.argv[1])
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=30, accepts_new_peer=True)
+receiver = endpoint.open_receiver("s", durable=True, no_rivals=True, seekable=True, timeout=30, accepts_new_peer=True)
 tell(sys.argv[1], os.getpid())
 try:
     while not (message := receiver.receive()).ended: receiver.commit(message.end)

@@ -8,7 +8,7 @@ import sys, taketurns as tt
 from check import *
 source, first = [b"old %05d" % number for number in range(20_000)], sys.argv[1:]
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=10, accepts_new_peer=True,
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, seekable=True, timeout=10, accepts_new_peer=True,
                               resume_from=None if CONTROL else tt.Cursor())
 def deliver(count):
     while True:
@@ -32,7 +32,7 @@ J
 cat >receiver.py <<'J'
 import sys, taketurns as tt
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=10)
+receiver = endpoint.open_receiver("s", durable=True, no_rivals=True, seekable=True, timeout=10)
 while (end := receiver.receive().end).messages < int(sys.argv[1]): receiver.start_commit(end)
 receiver.commit(end)
 J

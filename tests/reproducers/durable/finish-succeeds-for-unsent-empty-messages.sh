@@ -9,7 +9,7 @@ int main() {
   auto &delivered = shared_value(), &confirmed = shared_value();
   const auto send_all = [&](int empty) {
     Endpoint endpoint({.key = key, .state_folder = "sender"});
-    Sender sender = endpoint.open_sender(address, "rows", {{.durable = true, .timeout = 3s, .resume_from = Cursor()}});
+    Sender sender = endpoint.open_sender(address, "rows", {{.durable = true, .no_rivals = true, .timeout = 3s, .resume_from = Cursor()}});
     long row[] = {7};
     sender.send(bytes_of(row), 5s);
     for (int count = 0; count < empty; ++count) sender.send(Input(), 5s);
@@ -18,7 +18,7 @@ int main() {
   };
   const pid_t target = spawn([&] {
     Endpoint endpoint({.listen = address, .key = key, .state_folder = "receiver"});
-    Receiver receiver = endpoint.open_receiver("rows", {{.durable = true, .at_least_once = true}});
+    Receiver receiver = endpoint.open_receiver("rows", {{.durable = true, .no_rivals = true, .at_least_once = true}});
     Message message;
     while (!(message = receiver.receive(10s)).end.ended) ++delivered;
     receiver.commit(message.end, 10s);

@@ -10,8 +10,8 @@ key, held = tt.Key.from_file("key"), []
 
 def run(source, count, version):
     with tt.Endpoint(key, "127.0.0.1:7000", state_folder="r") as one, tt.Endpoint(key, state_folder="s") as two:
-        receiver = one.open_receiver("s", durable=True, resume_from=held[-1].end if held else tt.Cursor())
-        sender = two.open_sender("127.0.0.1:7000", "s", durable=True, source_version=version)
+        receiver = one.open_receiver("s", durable=True, no_rivals=True, resume_from=held[-1].end if held else tt.Cursor())
+        sender = two.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, source_version=version)
         for at in range(sender.queued.bytes, count):
             sender.send(source[at:at + 1])
             held.append(receiver.receive(timeout=10))

@@ -11,6 +11,7 @@ from lib.operator_rig import *
 
 BOTH = """
 import json, os, sys, taketurns
+from stated import NO_RIVALS
 key = taketurns.Key.from_file("key")
 os.makedirs(sys.argv[1], exist_ok=True), os.chdir(sys.argv[1])
 """
@@ -18,7 +19,7 @@ RECEIVER = """
 lines = open("taken").readlines() if os.path.exists("taken") else []
 cursor = taketurns.Cursor(*json.loads(lines[-1])[1]) if lines else taketurns.Cursor()
 endpoint = taketurns.Endpoint(key, "127.0.0.1:9000", state_folder="receiver")
-receiver = endpoint.open_receiver("steps", durable=True, resume_from=cursor, timeout=8)
+receiver = endpoint.open_receiver("steps", durable=True, **NO_RIVALS, resume_from=cursor, timeout=8)
 while not cursor.ended:
     cursor = (message := receiver.receive()).end
     with open("taken", "a") as taken:
@@ -31,7 +32,7 @@ SENDER = """
 endpoint = taketurns.Endpoint(key, state_folder="sender")
 done = int(sys.argv[2])
 version = {"source_version": "1"} if done and sys.argv[1] < "0.3" else {}  # No digest from zero shows a CRC's bytes.
-sender = endpoint.open_sender("127.0.0.1:9000", "steps", durable=True, timeout=8, **version)
+sender = endpoint.open_sender("127.0.0.1:9000", "steps", durable=True, **NO_RIVALS, timeout=8, **version)
 assert sender.queued.messages == done, sender.queued
 if done and not version:
     assert endpoint.extend_digest(0, b"".join(b"%d" % step for step in range(done))) == sender.queued.digest

@@ -28,24 +28,24 @@ int run_steps(EventLoop& loop, Stream& stream, const char* role, const auto& ste
 int main() {
   start([] {
     Endpoint endpoint(options_at(7000));
-    Receiver in = endpoint.open_receiver("steps", {{.durable = true, .at_least_once = true}});
+    Receiver in = endpoint.open_receiver("steps", {{.durable = true, .no_rivals = true, .at_least_once = true}});
     while (true) in.start_commit(in.receive(kForever).end);
     return 0;
   });
   const pid_t sender = start([] {
     EventLoop loop(options_at(7001));
-    const auto out = loop.transport().open_sender(at("127.0.0.9:7000"), "steps", {{.durable = true}});
+    const auto out = loop.transport().open_sender(at("127.0.0.9:7000"), "steps", {{.durable = true, .no_rivals = true}});
     return run_steps(loop, *out, "sender", [&] { out->send(Payload::copy_of(bytes_of(1))); });
   });
   start([] {
     Endpoint endpoint(options_at(7002));
-    Sender out = endpoint.open_sender(at("127.0.0.9:7003"), "steps", {{.durable = true}});
+    Sender out = endpoint.open_sender(at("127.0.0.9:7003"), "steps", {{.durable = true, .no_rivals = true}});
     for (; true; sleep_for(kStep)) out.send(bytes_of(1), kForever);
     return 0;
   });
   const pid_t receiver = start([] {
     EventLoop loop(options_at(7003));
-    const auto in = loop.transport().open_receiver("steps", {{.durable = true, .at_least_once = true}});
+    const auto in = loop.transport().open_receiver("steps", {{.durable = true, .no_rivals = true, .at_least_once = true}});
     return run_steps(loop, *in, "receiver", [&] {
       while (const std::optional<Message> message = in->receive()) in->commit(message->end);
     });

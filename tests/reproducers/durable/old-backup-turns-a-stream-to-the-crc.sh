@@ -6,9 +6,10 @@
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import sys, taketurns as tt
+from stated import NO_RIVALS
 from check import *
 endpoint, stop = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender"), int(sys.argv[1])
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, timeout=5, resume_from=tt.Cursor())
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, timeout=5, resume_from=tt.Cursor())
 time.sleep(2)
 try:
     for number in range(stop): sender.send(b"%03d" % number)
@@ -22,7 +23,7 @@ import json, os, sys, time, taketurns as tt
 from stated import *
 cursor = tt.Cursor(*json.load(open("cursor"))) if os.path.exists("cursor") else tt.Cursor()
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, timeout=5, resume_from=cursor, **ACCEPTS_NEW_PEER)
+receiver = endpoint.open_receiver("s", durable=True, **NO_RIVALS, timeout=5, resume_from=cursor, **ACCEPTS_NEW_PEER)
 time.sleep(2)
 while cursor.messages < int(sys.argv[1]):
     json.dump(cursor := receiver.receive().end, open("cursor", "w"))

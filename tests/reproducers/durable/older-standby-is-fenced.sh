@@ -9,7 +9,7 @@ cat >sender.py <<'J'
 import taketurns as tt
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("service:7000", "s", durable=True, seekable=True, timeout=8, receiver_name="service")
+sender = endpoint.open_sender("service:7000", "s", durable=True, no_rivals=True, seekable=True, timeout=8, receiver_name="service")
 while True:
     try:
         for number in range(sender.queued.messages, 20):
@@ -26,7 +26,7 @@ import os, sys, taketurns as tt
 from check import *
 role, address = sys.argv[1:]
 endpoint = tt.Endpoint(tt.Key.from_file("key"), address, state_folder=role)
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=20, attempt=int(role == "standby"), receiver_name="service")
+receiver = endpoint.open_receiver("s", durable=True, no_rivals=True, seekable=True, timeout=20, attempt=int(role == "standby"), receiver_name="service")
 tell(role)
 try:
     while not (message := receiver.receive()).ended:

@@ -10,7 +10,7 @@ import os, sys, taketurns as tt
 from check import *
 last = int(sys.argv[1])
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, timeout=4, resume_from=tt.Cursor())
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, timeout=4, resume_from=tt.Cursor())
 try:
     for number in range(1, 40001):
         sender.send(b"%08d" % number)
@@ -25,7 +25,7 @@ cat >receiver.py <<'J'
 import taketurns as tt
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, at_least_once=True)
+receiver = endpoint.open_receiver("s", durable=True, no_rivals=True, at_least_once=True)
 while not (message := receiver.receive()).ended:
     if message.end.messages % 10000 == 0: receiver.commit(message.end)
     if message.end.messages % 1000 == 0: tell(f"has-{message.end.messages}")

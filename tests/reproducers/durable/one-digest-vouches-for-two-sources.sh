@@ -10,11 +10,11 @@ key, held = tt.Key.from_file("key"), {"left": [], "right": []}
 
 def run(sources, count):
     with tt.Endpoint(key, "127.0.0.1:7000", state_folder="r") as one, tt.Endpoint(key, state_folder="s") as two:
-        senders = {name: two.open_sender("127.0.0.1:7000", name, durable=True) for name in sources}
+        senders = {name: two.open_sender("127.0.0.1:7000", name, durable=True, no_rivals=True) for name in sources}
         for name, sender in senders.items():
             two.extend_digest(0, sources[name][:sender.queued.bytes])
         for name, sender in senders.items():
-            receiver = one.open_receiver(name, durable=True, resume_from=held[name][-1].end if held[name] else tt.Cursor())
+            receiver = one.open_receiver(name, durable=True, no_rivals=True, resume_from=held[name][-1].end if held[name] else tt.Cursor())
             for at in range(sender.queued.bytes, count):
                 sender.send(sources[name][at:at + 1])
                 held[name].append(receiver.receive(timeout=10))

@@ -7,8 +7,8 @@ import os, taketurns as tt
 from check import *
 key = tt.Key.from_file("key")
 with tt.Endpoint(key, "127.0.0.1:7000", state_folder="r") as one, tt.Endpoint(key, state_folder="merged/s") as two:
-    receiver = one.open_receiver("s", durable=True, at_least_once=True)
-    sender = two.open_sender("127.0.0.1:7000", "s", durable=True, source_version="1")
+    receiver = one.open_receiver("s", durable=True, no_rivals=True, at_least_once=True)
+    sender = two.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, source_version="1")
     try:
         sender.send(b"step")
         receiver.commit(receiver.receive(timeout=10).end)

@@ -9,7 +9,7 @@ from check import *
 saved = tt.Cursor(*json.loads(hear("checkpoint"))) if was_told("checkpoint") else None
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
 try:
-    sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, resume_from=saved, source_version="1")
+    sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, resume_from=saved, source_version="1")
     if not saved:
         sender.send(b"1" * 8_000_000)
         sender.flush(place := sender.queued)
@@ -24,7 +24,7 @@ os._exit(0)
 J
 new - <<'J' &
 import taketurns as tt
-receiver = (endpoint := tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")).open_receiver("s", durable=True, at_least_once=True)
+receiver = (endpoint := tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")).open_receiver("s", durable=True, no_rivals=True, at_least_once=True)
 for _ in range(3):
     receiver.start_commit(receiver.receive().end)
 J

@@ -9,7 +9,7 @@ import sys, taketurns as tt
 from check import *
 source, size = bytes(range(250)) * 400, int(sys.argv[1])
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=4, source_version="1")
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, seekable=True, timeout=4, source_version="1")
 while True:
     try:
         while (at := sender.queued.bytes) < int(sys.argv[2]):
@@ -28,7 +28,7 @@ cat >receiver.py <<'J'
 import sys, taketurns as tt
 from stated import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=4, **ACCEPTS_NEW_PEER)
+receiver = endpoint.open_receiver("s", durable=True, no_rivals=True, seekable=True, timeout=4, **ACCEPTS_NEW_PEER)
 while True:
     receiver.commit(end := receiver.receive().end)
     if end.ended or end.bytes == int(sys.argv[1]): break

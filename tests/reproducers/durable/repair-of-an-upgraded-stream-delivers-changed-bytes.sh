@@ -6,13 +6,13 @@ export OLD_TAKETURNS=${RELEASE_0_2:-${OLD_TAKETURNS:-}}
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import sys, taketurns as tt
-from stated import SOURCE_VERSION
+from stated import NO_RIVALS, SOURCE_VERSION
 count, is_repair = int(sys.argv[1]), sys.argv[2:] == ["repair"]
 records = [b"%03d" % number * 100 for number in range(count)]
 if is_repair:
     records[3] = b"bad" * 100
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=8, **SOURCE_VERSION)
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, seekable=True, timeout=8, **SOURCE_VERSION)
 for _ in range(5):
     try:
         for record in records[sender.queued.messages:]:
@@ -31,7 +31,7 @@ from check import *
 from stated import *
 count, got = int(sys.argv[1]), []
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=8, **ACCEPTS_NEW_PEER)
+receiver = endpoint.open_receiver("s", durable=True, **NO_RIVALS, seekable=True, timeout=8, **ACCEPTS_NEW_PEER)
 try:
     while receiver.committed.messages < count:
         message = receiver.receive()

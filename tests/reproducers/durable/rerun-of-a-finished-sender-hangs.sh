@@ -8,7 +8,7 @@ cat >sender.py <<'J'
 import math, sys, taketurns as tt
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, timeout=math.inf, source_version="1")
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, timeout=math.inf, source_version="1")
 for number in range(sender.queued.messages, 10): sender.send(b"%d" % number)
 try:
     sender.finish(timeout=15)
@@ -20,7 +20,7 @@ cat >receiver.py <<'J'
 import math, sys, taketurns as tt
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, timeout=math.inf, at_least_once=True)
+receiver = endpoint.open_receiver("s", durable=True, no_rivals=True, timeout=math.inf, at_least_once=True)
 while not (message := receiver.receive()).ended: receiver.commit(message.end)
 receiver.commit(message.end)
 if CONTROL and sys.argv[1:]: time.sleep(5)

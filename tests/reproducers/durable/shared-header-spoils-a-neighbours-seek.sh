@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import sys, taketurns as tt
-from stated import SOURCE_VERSION
+from stated import NO_RIVALS, SOURCE_VERSION
 from check import *
 def table(name):
     return [f"id,{name if CONTROL else 'value'}\n".encode()] + [f"{number},{name}\n".encode() for number in range(20)]
@@ -13,7 +13,7 @@ endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
 senders = []
 for name in sys.argv[1:]:
     start = tt.Cursor() if name == "new" else None
-    sender = endpoint.open_sender("127.0.0.1:7000", name, durable=True, seekable=name == "new", resume_from=start, **SOURCE_VERSION)
+    sender = endpoint.open_sender("127.0.0.1:7000", name, durable=True, **NO_RIVALS, seekable=name == "new", resume_from=start, **SOURCE_VERSION)
     senders.append(sender)
     while sender.status.state == "opening": time.sleep(0.01)
     if sender.seek_request is None:
@@ -27,8 +27,9 @@ for name in sys.argv[1:]:
 J
 cat >receiver.py <<'J'
 import sys, taketurns as tt
+from stated import NO_RIVALS
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receivers = [endpoint.open_receiver(name, durable=True, seekable=True) for name in sys.argv[1:]]
+receivers = [endpoint.open_receiver(name, durable=True, **NO_RIVALS, seekable=True) for name in sys.argv[1:]]
 for receiver in receivers:
     while receiver.committed.messages < 21: receiver.commit(receiver.receive().end)
 J

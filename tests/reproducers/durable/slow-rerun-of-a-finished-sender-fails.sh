@@ -8,7 +8,7 @@ import sys, taketurns as tt
 from check import *
 is_rerun = sys.argv[1] == "again"
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, timeout=3, resume_from=tt.Cursor())
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, timeout=3, resume_from=tt.Cursor())
 try:
     for number in range(20000):
         sender.send(b"record %d" % number)
@@ -22,7 +22,7 @@ J
 cat >receiver.py <<'J'
 import taketurns as tt
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, at_least_once=True)
+receiver = endpoint.open_receiver("s", durable=True, no_rivals=True, at_least_once=True)
 while not (message := receiver.receive()).ended: receiver.start_commit(message.end)
 receiver.commit(message.end)
 J

@@ -6,10 +6,11 @@
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import os, sys, taketurns as tt
+from stated import NO_RIVALS
 from check import *
 name, phase = sys.argv[1:]
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder=f"sender-{name}")
-sender = endpoint.open_sender("127.0.0.1:7000", name, durable=True, timeout=5)
+sender = endpoint.open_sender("127.0.0.1:7000", name, durable=True, **NO_RIVALS, timeout=5)
 try:
     for number in range(sender.queued.messages, 30000): sender.send(b"record %d" % number)
     if phase == "crash":
@@ -27,7 +28,7 @@ from stated import *
 name, phase = sys.argv[1:]
 saved = tt.Cursor(*json.loads(hear(name))) if phase == "resume" else tt.Cursor()
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder=f"receiver-{name}")
-receiver = endpoint.open_receiver(name, durable=True, timeout=5, resume_from=saved, **ACCEPTS_NEW_PEER)
+receiver = endpoint.open_receiver(name, durable=True, **NO_RIVALS, timeout=5, resume_from=saved, **ACCEPTS_NEW_PEER)
 while not (message := receiver.receive()).ended:
     if name == "wiped" and message.end.messages == 10: receiver.commit(message.end)
     if phase == "crash" and message.end.messages > 10 and message.end.digest < 2**52:

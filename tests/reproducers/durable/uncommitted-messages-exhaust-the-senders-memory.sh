@@ -6,7 +6,7 @@
 new - <<'J' 2>/dev/null &
 import taketurns as tt
 from check import *
-receiver = (endpoint := tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")).open_receiver("s", durable=True, at_least_once=True)
+receiver = (endpoint := tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")).open_receiver("s", durable=True, no_rivals=True, at_least_once=True)
 while not (message := receiver.receive()).ended:
     if CONTROL:
         receiver.start_commit(message.end)
@@ -16,7 +16,7 @@ new - <<'J'
 import resource, taketurns as tt
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, queue_limit=16_000_000)
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, no_rivals=True, queue_limit=16_000_000)
 buffer, outcome = bytearray(1_000_000), "no error"
 try:
     for _ in range(1000):

@@ -5,11 +5,11 @@
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import json, os, sys, taketurns as tt
-from stated import SOURCE_VERSION
+from stated import NO_RIVALS, SOURCE_VERSION
 from check import *
 cursor, stop = tt.Cursor(*json.load(open("cursor"))) if os.path.exists("cursor") else None, int(sys.argv[1])
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=5, resume_from=cursor, **SOURCE_VERSION)
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, seekable=True, timeout=5, resume_from=cursor, **SOURCE_VERSION)
 while True:
     try:
         for number in range(sender.queued.messages, stop): sender.send(b"%03d" % number)
@@ -26,7 +26,7 @@ cat >receiver.py <<'J'
 import sys, taketurns as tt
 from stated import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=5, **ACCEPTS_NEW_PEER)
+receiver = endpoint.open_receiver("s", durable=True, **NO_RIVALS, seekable=True, timeout=5, **ACCEPTS_NEW_PEER)
 for _ in range(int(sys.argv[1])): receiver.commit(receiver.receive().end)
 J
 first receiver.py 20 &

@@ -7,7 +7,7 @@ import sys, taketurns as tt
 from check import *
 from stated import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, timeout=4, **SOURCE_VERSION)
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, timeout=4, **SOURCE_VERSION)
 try:
     for number in range(sender.queued.messages, 10): sender.send(b"%d" % number)
     sender.finish()
@@ -19,7 +19,7 @@ cat >receiver.py <<'J'
 import taketurns as tt
 from stated import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, timeout=4, **AT_LEAST_ONCE)
+receiver = endpoint.open_receiver("s", durable=True, **NO_RIVALS, timeout=4, **AT_LEAST_ONCE)
 while not (message := receiver.receive()).ended: receiver.commit(message.end)
 receiver.commit(message.end)
 J

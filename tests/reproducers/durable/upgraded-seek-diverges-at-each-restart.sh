@@ -6,11 +6,11 @@
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import os, sys, taketurns as tt
-from stated import SOURCE_VERSION
+from stated import NO_RIVALS, SOURCE_VERSION
 from check import *
 records = [b"%03d" % number * 100 for number in range(40)]
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, seekable=True, timeout=10, **SOURCE_VERSION)
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, seekable=True, timeout=10, **SOURCE_VERSION)
 if sys.argv[1] != "resume":
     for record in records[sender.queued.messages : 10 if sys.argv[1] == "begin" else 20]: sender.send(record)
     sender.flush()
@@ -34,9 +34,10 @@ while True:
 J
 cat >receiver.py <<'J'
 import os, sys, taketurns as tt
+from stated import NO_RIVALS
 from check import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, seekable=True, timeout=10)
+receiver = endpoint.open_receiver("s", durable=True, **NO_RIVALS, seekable=True, timeout=10)
 while not (message := receiver.receive()).ended:
     if sys.argv[1] == "crash" and message.end.messages > 20:
         if message.end.messages < 30: continue

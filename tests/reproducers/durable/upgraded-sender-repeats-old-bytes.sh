@@ -11,7 +11,7 @@ from stated import *
 case, last = sys.argv[1], int(sys.argv[2])
 cursor = tt.Cursor(*json.loads(hear(case))) if was_told(case) else tt.Cursor()
 with tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver") as endpoint:
-    receiver = endpoint.open_receiver("s", durable=True, resume_from=cursor, **ACCEPTS_NEW_PEER)
+    receiver = endpoint.open_receiver("s", durable=True, **NO_RIVALS, resume_from=cursor, **ACCEPTS_NEW_PEER)
     while cursor.messages < last:
         message = receiver.receive(timeout=15)
         if bytes(message.data) != b"%03d" % cursor.messages: verdict(True, f"{case}: step {cursor.messages} is wrong")
@@ -21,10 +21,10 @@ with tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiv
 J
 cat >begin.py <<'J'
 import json, os, sys, taketurns as tt
-from stated import SOURCE_VERSION
+from stated import NO_RIVALS, SOURCE_VERSION
 from check import *
 case = sys.argv[1]
-sender = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender").open_sender("127.0.0.1:7000", "s", durable=True, **SOURCE_VERSION)
+sender = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender").open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, **SOURCE_VERSION)
 for number in range(20):
     if number == 10: tell("checkpoint", json.dumps(sender.acknowledged))
     sender.send(b"%03d" % number)
@@ -34,13 +34,13 @@ os._exit(0)
 J
 cat >resume.py <<'J'
 import json, re, sys, taketurns as tt
-from stated import SOURCE_VERSION
+from stated import NO_RIVALS, SOURCE_VERSION
 from check import *
 case = sys.argv[1]
 def run(start, stop):
     """Flushes each step. Returns the error, and how many steps were acknowledged."""
     with tt.Endpoint(tt.Key.from_file("key"), state_folder="sender") as endpoint:
-        sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, timeout=10, resume_from=start, checks_source=True, **SOURCE_VERSION)
+        sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, timeout=10, resume_from=start, checks_source=True, **SOURCE_VERSION)
         for number in range(start.messages, stop):
             try:
                 sender.send(b"%03d" % number)

@@ -7,7 +7,7 @@
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import json, os, sys, taketurns as tt
-from stated import SOURCE_VERSION
+from stated import NO_RIVALS, SOURCE_VERSION
 from check import *
 case, checkpoint, last, changed = sys.argv[1], *map(int, sys.argv[2:])
 def record(number):
@@ -18,7 +18,7 @@ def record(number):
     return body + (crc ^ 2**64 - 1).to_bytes(8, "little")
 start = tt.Cursor(*json.load(open("checkpoint"))) if os.path.exists("checkpoint") else tt.Cursor()
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
-sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, timeout=3, resume_from=start, **SOURCE_VERSION)
+sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, timeout=3, resume_from=start, **SOURCE_VERSION)
 try:
     for number in range(start.messages + 1, last + 1):
         sender.send(record(number))
@@ -36,7 +36,7 @@ import json, os, sys, taketurns as tt
 from stated import *
 start = tt.Cursor(*json.load(open("cursor"))) if os.path.exists("cursor") else tt.Cursor()
 endpoint = tt.Endpoint(tt.Key.from_file("key"), "127.0.0.1:7000", state_folder="receiver")
-receiver = endpoint.open_receiver("s", durable=True, timeout=2, resume_from=start, **ACCEPTS_NEW_PEER)
+receiver = endpoint.open_receiver("s", durable=True, **NO_RIVALS, timeout=2, resume_from=start, **ACCEPTS_NEW_PEER)
 try:
     while True:
         message = receiver.receive()

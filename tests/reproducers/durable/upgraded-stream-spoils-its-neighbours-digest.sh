@@ -5,12 +5,13 @@
 . "$(dirname "$0")/../lib/releases.sh"
 cat >job.py <<'J'
 import sys, threading, taketurns as tt
+from stated import NO_RIVALS
 from check import *
 records = [b"%03d" % number * 100 for number in range(10)]
 key, step, replicas = tt.Key.from_file("key"), sys.argv[1], sys.argv[2:]
 def replica(name):
     with tt.Endpoint(key, f"127.0.0.1:{name}", state_folder=name) as endpoint:
-        receiver = endpoint.open_receiver(name, durable=True, seekable=True, timeout=10)
+        receiver = endpoint.open_receiver(name, durable=True, **NO_RIVALS, seekable=True, timeout=10)
         while receiver.committed.messages < len(records): receiver.commit(receiver.receive().end)
         is_over.wait()
 is_over = threading.Event()
@@ -18,7 +19,7 @@ threads = [threading.Thread(target=replica, args=(name,)) for name in replicas]
 for thread in threads: thread.start()
 try:
     with tt.Endpoint(key, state_folder="sender") as endpoint:
-        senders = [endpoint.open_sender(f"127.0.0.1:{name}", name, durable=True, seekable=True) for name in replicas]
+        senders = [endpoint.open_sender(f"127.0.0.1:{name}", name, durable=True, **NO_RIVALS, seekable=True) for name in replicas]
         matches = [endpoint.extend_digest(0, b"".join(records[:s.queued.messages])) == s.queued.digest for s in senders]
         if step == "check": sys.exit(verdict(matches != [CONTROL, True], f"the unchanged source matches each stream: {matches}"))
         for sender in senders:

@@ -18,8 +18,8 @@ int main() {
   const auto earlier_run = [&](bool receives) {
     Endpoint endpoint({.listen = address.with_port(receives ? address.port : 0), .key = key,
                        .state_folder = receives ? "state" : "source"});
-    if (!receives) return void(endpoint.open_sender(address, "saved", {{.durable = true}}).finish(10s));
-    Receiver receiver = endpoint.open_receiver("saved", {{.durable = true, .at_least_once = true}});
+    if (!receives) return void(endpoint.open_sender(address, "saved", {{.durable = true, .no_rivals = true}}).finish(10s));
+    Receiver receiver = endpoint.open_receiver("saved", {{.durable = true, .no_rivals = true, .at_least_once = true}});
     receiver.commit(receiver.receive(10s).end, 10s);
   };
   if (!run_ranks(2, earlier_run)) cannot("the earlier run failed");
@@ -32,7 +32,7 @@ int main() {
         live->commit(message->end);
         if (message->end.messages != 5) continue;
         disk_hangs = !control;
-        durable = transport.open_receiver("saved", {{.durable = true, .at_least_once = true}});
+        durable = transport.open_receiver("saved", {{.durable = true, .no_rivals = true, .at_least_once = true}});
       }
     }}});
     loop.run();

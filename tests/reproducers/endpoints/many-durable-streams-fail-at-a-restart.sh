@@ -11,7 +11,7 @@ int receive() {
   Endpoint endpoint({.listen = local(7000), .key = key, .state_folder = "receiver"});
   std::vector<Receiver> streams;
   for (int index = 0; index < count; ++index)
-    streams.push_back(endpoint.open_receiver(std::to_string(index), {{.durable = true, .at_least_once = true}}));
+    streams.push_back(endpoint.open_receiver(std::to_string(index), {{.durable = true, .no_rivals = true, .at_least_once = true}}));
   return pause();
 }
 
@@ -26,7 +26,7 @@ int main() {
     Endpoint endpoint({.key = key, .state_folder = "sender"});
     std::vector<Sender> streams;
     for (int index = 0; index < count; ++index)
-      streams.push_back(endpoint.open_sender(local(7000), std::to_string(index), {{.durable = true}}));
+      streams.push_back(endpoint.open_sender(local(7000), std::to_string(index), {{.durable = true, .no_rivals = true}}));
     for (;; sleep_for(2s)) {
       const auto senders = endpoint.statistics().senders;
       flowing = std::ranges::count(senders, StreamState::flowing, &StreamStatus::state);

@@ -12,7 +12,7 @@ int main() {
   auto& queued = shared<std::atomic<bool>>();
   const pid_t receiver = start([&] {
     Endpoint endpoint({.listen = local(7000), .key = key, .state_folder = "receiver"});
-    Receiver in = endpoint.open_receiver("data", {{.durable = true, .timeout = 5s, .at_least_once = true}});
+    Receiver in = endpoint.open_receiver("data", {{.durable = true, .no_rivals = true, .timeout = 5s, .at_least_once = true}});
     try {
       for (; received < 2 * kBurst; ++received) {
         if (received == kBurst) await([&] { return queued.load(); });
@@ -30,7 +30,7 @@ int main() {
   });
   const pid_t sender = start([&] {
     Endpoint endpoint({.key = key, .state_folder = "sender", .lanes = 1});
-    Sender out = endpoint.open_sender(local(7000), "data", {{.durable = true}});
+    Sender out = endpoint.open_sender(local(7000), "data", {{.durable = true, .no_rivals = true}});
     std::vector<uint64_t> numbers(2 * kBurst);
     for (uint64_t number = 0; number < 2 * kBurst;) {
       if (number < kBurst) await([&] { return received + 20'000 > number; });

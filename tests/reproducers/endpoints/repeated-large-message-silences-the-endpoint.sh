@@ -9,7 +9,7 @@ constexpr size_t kSize = 4'000'000'000;
 void send_all(Endpoint& endpoint) {
   void* const zeros = mmap(nullptr, kSize, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (zeros == MAP_FAILED) leave(2);
-  Sender out = endpoint.open_sender(local(7000), "data", {{.durable = true, .resume_from = Cursor{}}});
+  Sender out = endpoint.open_sender(local(7000), "data", {{.durable = true, .no_rivals = true, .resume_from = Cursor{}}});
   const size_t step = control ? kSize / 1000 : kSize;
   for (size_t offset = 0; offset < kSize; offset += step) {
     out.send(Payload{{static_cast<std::byte*>(zeros) + offset, step}}, 30s);
@@ -23,7 +23,7 @@ int main() {
   const EndpointOptions source{.listen = local(7001), .key = key, .state_folder = "source"};
   const pid_t receiver = start([&]() -> int {
     Endpoint endpoint({.listen = local(7000), .key = key, .state_folder = "target"});
-    Receiver in = endpoint.open_receiver("data", {{.durable = true, .at_least_once = true}});
+    Receiver in = endpoint.open_receiver("data", {{.durable = true, .no_rivals = true, .at_least_once = true}});
     while (true) in.start_commit(in.receive(60s).end);
   });
   if (end_of(start([&] {

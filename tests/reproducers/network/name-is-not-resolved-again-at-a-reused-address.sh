@@ -11,14 +11,14 @@ from procs import *
 
 def worker(key, name):
     endpoint = tt.Endpoint(tt.Key.from_text(key), "0.0.0.0:7000", state_folder=name)
-    stream = endpoint.open_receiver(f"for {name}", durable=True, timeout=100, at_least_once=True)
+    stream = endpoint.open_receiver(f"for {name}", durable=True, no_rivals=True, timeout=100, at_least_once=True)
     while True:
         stream.commit(stream.receive().end)
 
 def sender(key):
     endpoint = tt.Endpoint(tt.Key.from_text(key), state_folder="sender")
     while True:
-        with endpoint.open_sender("worker-a:7000", "for worker-a", durable=True, timeout=6) as stream:
+        with endpoint.open_sender("worker-a:7000", "for worker-a", durable=True, no_rivals=True, timeout=6) as stream:
             try:
                 while True:
                     stream.send(b"step")

@@ -13,7 +13,7 @@ from procs import *
 
 logging.disable()
 dispatch(globals())
-key, options = tt.Key.generate().to_text(), {"durable": True, "timeout": 5}
+key, options = tt.Key.generate().to_text(), {"durable": True, "no_rivals": True, "timeout": 5}
 
 
 def play(a, b):

@@ -38,8 +38,18 @@ struct Elder {
   bool outlives_successor;
 };
 
-/// Where each opening gets its own attempt and its peer's latest. With those, it also has the receiver's name.
-enum class Launcher : uint8_t { silent, counting, shared_folder };
+/// Each way of opening a stream that is accepted. All but the first state the truth.
+enum class Launcher : uint8_t {
+  silent,    ///< It says `no_rivals`, although the elder lives.
+  counting,  ///< These two also give the receiver's name.
+  shared_folder,
+  killing,  ///< It says `no_rivals`, and kills the elder before its successor starts.
+};
+
+struct Way {
+  Launcher launcher;
+  bool accepts_new_peer = false;
+};
 
 /// What a state has really recorded of the other end.
 struct Record {
@@ -104,7 +114,7 @@ class Process {
 enum class Outcome : uint8_t {
   no_succession,
   fenced,
-  // journal/fencing.md shows why no rule at the two ends can stop these two without attempts.
+  // These two need a false `no_rivals`. journal/fencing.md shows why no rule at the two ends can stop them.
   two_new_ends,
   clone_and_restore,
   stale_delivery,
@@ -113,8 +123,11 @@ enum class Outcome : uint8_t {
 
 class History {
  public:
-  History(const Elder& elder, Launcher launcher)
-      : facts_(elder), launcher_(launcher), peer_role_(elder.role == kSender ? kReceiver : kSender) {
+  History(const Elder& elder, const Way& way)
+      : facts_(elder),
+        launcher_(way.launcher),
+        accepts_new_peer_(way.accepts_new_peer),
+        peer_role_(elder.role == kSender ? kReceiver : kSender) {
     bed_.filter = [this](const sim::Datagram& packet) { return route(packet), false; };
     is_cut_ = !elder.has_attached;
     open(kReceiver, dialled_, {elder.has_attached});
@@ -146,7 +159,8 @@ class History {
     const bool keeps_folders =
         std::ranges::all_of(openings, [](const Opening& each) { return each.folder <= Folder::clone; }) &&
         (facts_.has_attached || facts_.role == kSender);
-    if (outcome_ > Outcome::fenced || facts_.outlives_successor || (launcher_ == Launcher::silent && !keeps_folders))
+    if (outcome_ > Outcome::fenced || facts_.outlives_successor ||
+        (!has_attempts() && !accepts_new_peer_ && !keeps_folders))
       return outcome_;
     answering_ = &latest_[kReceiver]->machine;
     const int before = successor.deliveries;
@@ -155,6 +169,8 @@ class History {
   }
 
  private:
+  bool has_attempts() const { return launcher_ == Launcher::counting || launcher_ == Launcher::shared_folder; }
+
   void route(const sim::Datagram& packet) {
     sim::Datagram moved = packet;
     if (packet.to == dialled_.host.id()) moved.to = answering_->host.id();
@@ -164,12 +180,13 @@ class History {
   }
 
   void open(Role role, Machine& machine, Record record) {
-    const StreamOptions options{.durable = true,
-                                .seekable = true,
-                                .attempt = attempts_[role],
-                                .peer_attempt = attempts_[1 - role],
-                                .attempts_folder = launcher_ == Launcher::shared_folder ? "/shared" : "",
-                                .receiver_name = launcher_ != Launcher::silent ? "worker" : ""};
+    StreamOptions options{.durable = true,
+                          .seekable = true,
+                          .accepts_new_peer = accepts_new_peer_,
+                          .attempts_folder = launcher_ == Launcher::shared_folder ? "/shared" : "",
+                          .receiver_name = has_attempts() ? "worker" : ""};
+    if (launcher_ == Launcher::counting) options.attempt = attempts_[role], options.peer_attempt = attempts_[1 - role];
+    machine.no_rivals = !has_attempts();
     latest_[role] =
         &processes_.emplace_back(machine, role, dialled_, options, record, [this, role](const Process& process) {
           if (role == facts_.role) on_delivery(process);
@@ -180,7 +197,7 @@ class History {
 
   void replace(const Opening& opening) {
     Process& last = *latest_[opening.role];
-    if (&last != elder_) last.machine.host.kill();
+    if (&last != elder_ || launcher_ == Launcher::killing) last.machine.host.kill();
     Machine& machine = is_in_place(opening.folder) ? last.machine : bed_.add_machine();
     machine.host.kill();
     sim::SimulatedDisk& disk = machine.host.disk();
@@ -219,6 +236,7 @@ class History {
 
   const Elder facts_;
   const Launcher launcher_;
+  const bool accepts_new_peer_;
   const Role peer_role_;
   Testbed bed_;
   Machine& dialled_ = bed_.add_machine();
@@ -236,7 +254,7 @@ class History {
   Outcome outcome_ = Outcome::no_succession;
 };
 
-class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, bool, bool, Launcher>> {
+class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, bool, bool, Way>> {
  protected:
   void search(size_t length, const std::vector<Folder>& folders, const std::vector<Duration>& delays) {
     extend(length, folders, delays);
@@ -262,7 +280,7 @@ class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, boo
   }
 
   void play() {
-    const Outcome outcome = History(elder_, get<Launcher>(GetParam())).play(openings_);
+    const Outcome outcome = History(elder_, get<Way>(GetParam())).play(openings_);
     if (++counts_[outcome] > 5 || outcome < Outcome::stale_delivery) return;
     std::string text = outcome == Outcome::stale_delivery ? "the elder delivered after" : "nobody delivered after";
     for (const auto& [role, folder, then] : openings_) {
@@ -280,7 +298,7 @@ class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, boo
 // The delays and their sums lie on both sides of an attachment, the lease and a successor's wait.
 TEST_P(EverySuccession, OfTwoOpenings) { search(2, kAllFolders, {20ms, 450ms, 2900ms, 3700ms}); }
 
-// The numbers from a shared folder are judged as a launcher's are, so only the short histories have both.
+// The numbers from a shared folder are judged as a launcher's are, so only the short histories have every way.
 class EverySuccessionOfThree : public EverySuccession {};
 
 TEST_P(EverySuccessionOfThree, SlowOpenings) { search(3, kAllFolders, {3700ms}); }
@@ -290,20 +308,30 @@ TEST_P(EverySuccessionOfThree, QuickOpenings) {
 }
 
 std::string name_of(const testing::TestParamInfo<EverySuccession::ParamType>& info) {
-  const auto [role, is_frozen, has_attached, outlives_successor, launcher] = info.param;
-  return fmt::format("{}{}{}{}{}", is_frozen ? "Frozen" : "CutOff", has_attached ? "" : "New",
+  const auto [role, is_frozen, has_attached, outlives_successor, way] = info.param;
+  return fmt::format("{}{}{}{}{}{}", is_frozen ? "Frozen" : "CutOff", has_attached ? "" : "New",
                      role == kSender ? "Sender" : "Receiver", outlives_successor ? "Alone" : "",
-                     std::array{"", "WithAttempts", "WithAFolder"}[static_cast<size_t>(launcher)]);
+                     std::array{"", "WithAttempts", "WithAFolder", "Killed"}[static_cast<size_t>(way.launcher)],
+                     way.accepts_new_peer ? "Accepting" : "");
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    , EverySuccession,
-    testing::Combine(testing::Values(kSender, kReceiver), testing::Bool(), testing::Bool(), testing::Bool(),
-                     testing::Values(Launcher::silent, Launcher::counting, Launcher::shared_folder)),
-    name_of);
+INSTANTIATE_TEST_SUITE_P(, EverySuccession,
+                         testing::Combine(testing::Values(kSender, kReceiver), testing::Bool(), testing::Bool(),
+                                          testing::Bool(),
+                                          testing::Values(Way{Launcher::silent}, Way{Launcher::counting},
+                                                          Way{Launcher::shared_folder}, Way{Launcher::counting, true},
+                                                          Way{Launcher::shared_folder, true})),
+                         name_of);
 INSTANTIATE_TEST_SUITE_P(, EverySuccessionOfThree,
                          testing::Combine(testing::Values(kSender, kReceiver), testing::Bool(), testing::Bool(),
-                                          testing::Bool(), testing::Values(Launcher::silent, Launcher::counting)),
+                                          testing::Bool(),
+                                          testing::Values(Way{Launcher::silent}, Way{Launcher::counting})),
+                         name_of);
+// A dead elder is the same however it left, and outlives nobody.
+INSTANTIATE_TEST_SUITE_P(NoRivals, EverySuccession,
+                         testing::Combine(testing::Values(kSender, kReceiver), testing::Values(true), testing::Bool(),
+                                          testing::Values(false),
+                                          testing::Values(Way{Launcher::killing}, Way{Launcher::killing, true})),
                          name_of);
 
 }  // namespace

@@ -264,7 +264,10 @@ TEST_F(Resuming, KeepsTheFirstVersionThatAStreamIsGiven) {
 }
 
 TEST_F(Resuming, AReceiverMustSayWhere) {
-  const auto opens = [&](const ReceiverOptions& options) { b.transport->open_receiver("s", options); };
+  const auto opens = [&](ReceiverOptions options) {
+    options.no_rivals = true;
+    b.transport->open_receiver("s", options);
+  };
   EXPECT_THAT([&] { opens({{.durable = true}}); }, throws_error(ErrorCode::invalid_argument, "`resume_from`"));
   EXPECT_THAT([&] { opens({{.durable = true}}); }, throws_error(ErrorCode::invalid_argument, "`at_least_once`"));
   EXPECT_NO_THROW(opens({at_place({.durable = true})}));

@@ -58,21 +58,21 @@ class Machine {
   }
   SenderOptions with_version(const StreamOptions& common) const {
     SenderOptions options{common};
-    options.accepts_new_peer |= accepts_new_peer;
+    add_statements(options);
     options.source_version = source_version;
     options.checks_source = checks_source;
     return options;
   }
   ReceiveStream& open_receiver(ReceiverOptions options = {}, const std::string& name = "s") {
     options.at_least_once = true;
-    options.accepts_new_peer |= accepts_new_peer;
+    add_statements(options);
     return *holdings_->sinks.emplace_back(Sink{transport->open_receiver(name, options)}).stream;
   }
   Sink& open_sink(const StreamOptions& options = {}, const std::string& name = "s") {
     Sink& sink = holdings_->sinks.emplace_back();
     ReceiverOptions draining{options};
     draining.at_least_once = true;
-    draining.accepts_new_peer |= accepts_new_peer;
+    add_statements(draining);
     draining.max_message = Bytes(64 << 20);
     draining.on_change = [&sink] {
       while (const std::optional<Message> message = sink.stream->receive()) {
@@ -87,7 +87,8 @@ class Machine {
 
   std::string source_version = "1";  ///< These two are of the senders that open_sender() opens.
   bool checks_source = false;
-  bool accepts_new_peer = false;      ///< This sets that option for each stream.
+  bool accepts_new_peer = false;      ///< These two set that option for each stream.
+  bool no_rivals = true;              ///< It changes no verdict, so a test may have rivals all the same.
   Policy policy = Policy::taketurns;  ///< These are of the next process.
   Rate stated_rate = kRate;
   Bytes mtu{1500};
@@ -96,6 +97,11 @@ class Machine {
   Transport* transport = nullptr;
 
  private:
+  void add_statements(StreamOptions& options) const {
+    options.accepts_new_peer |= accepts_new_peer;
+    options.no_rivals |= no_rivals;
+  }
+
   struct Holdings {
     std::deque<std::unique_ptr<SendStream>> senders;
     std::deque<Sink> sinks;

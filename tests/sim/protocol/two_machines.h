@@ -6,8 +6,8 @@
 
 namespace taketurns {
 
-inline const StreamOptions kDurable{.durable = true, .at_least_once = true};
-inline const StreamOptions kSeekable{.durable = true, .seekable = true};
+inline const StreamOptions kDurable{.durable = true, .no_rivals = true, .at_least_once = true};
+inline const StreamOptions kSeekable{.durable = true, .no_rivals = true, .seekable = true};
 inline const StreamOptions kAccepting{.durable = true, .seekable = true, .accepts_new_peer = true};
 
 struct TwoMachines {

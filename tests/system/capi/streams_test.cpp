@@ -218,9 +218,9 @@ TEST_F(CStreams, AFailedStreamHasLetGoOfItsBuffers) {
 }
 
 TEST_F(CStreams, ADurableStreamResumesWithItsDigest) {
-  open({.durable = true, .at_least_once = true});
+  open({.durable = true, .at_least_once = true, .no_rivals = true});
   deliver("one");
-  open({.durable = true, .at_least_once = true});
+  open({.durable = true, .at_least_once = true, .no_rivals = true});
   taketurns_cursor place;
   ASSERT_OK(taketurns_receiver_committed(receiver_, &place));
   uint64_t digest = 0;
@@ -234,22 +234,22 @@ TEST_F(CStreams, ADurableStreamResumesWithItsDigest) {
 }
 
 TEST_F(CStreams, ADurableStreamResumesUnreadOnlyWithItsVersion) {
-  const taketurns_stream_options silent{.durable = true};
+  const taketurns_stream_options silent{.durable = true, .no_rivals = true};
   EXPECT_EQ(taketurns_receiver_open(there_, "data", &silent, &receiver_), TAKETURNS_INVALID_ARGUMENT);
   for (const char* text : {"one", "two"}) {
-    open({.durable = true, .source_version = "run 7", .at_least_once = true});
+    open({.durable = true, .source_version = "run 7", .at_least_once = true, .no_rivals = true});
     deliver(text);
   }
-  open({.durable = true, .source_version = "run 8", .at_least_once = true});
+  open({.durable = true, .source_version = "run 8", .at_least_once = true, .no_rivals = true});
   EXPECT_EQ(taketurns_sender_send(sender_, "three", 5, kPatient), TAKETURNS_DIVERGED);
 }
 
 TEST_F(CStreams, ASeekRequestIsAResultOfItsOwn) {
-  open({.durable = true, .seekable = true});
+  open({.durable = true, .seekable = true, .no_rivals = true});
   deliver("one");
   const taketurns_cursor start{};
   receiver_.reset();
-  const taketurns_stream_options forgetful{.durable = true, .seekable = true, .resume_from = &start};
+  const taketurns_stream_options forgetful{.durable = true, .seekable = true, .resume_from = &start, .no_rivals = true};
   ASSERT_OK(taketurns_sender_send(sender_, "two", 3, kPatient));
   ASSERT_OK(taketurns_receiver_open(there_, "data", &forgetful, &receiver_));
   ASSERT_EQ(taketurns_sender_flush(sender_, kPatient), TAKETURNS_SEEK_REQUESTED) << taketurns_last_error();
@@ -297,6 +297,16 @@ TEST_F(CStreams, BadArgumentsAreNamedAndLoseNothing) {
   EXPECT_THAT(taketurns_receiver_receive(receiver_, kPatient, nullptr), refused("NULL"));
   ASSERT_OK(taketurns_receiver_receive(receiver_, kPatient, &message_));
   EXPECT_EQ(text_of(message_), "kept");
+}
+
+TEST_F(CStreams, TellAFirstAttemptFromNone) {
+  taketurns_stream_options options{.durable = true, .at_least_once = true, .receiver_name = "rank-1"};
+  taketurns_sender* sender = nullptr;
+  EXPECT_THAT(taketurns_sender_open(here_, address_, "other", &options, &sender),
+              FailsWith(TAKETURNS_INVALID_ARGUMENT, "`counts_attempts`"));
+  options.counts_attempts = true;
+  open(options);
+  deliver("first");
 }
 
 TEST_F(CStreams, TakeTheirAttemptsFromAFolderAndOnlyTheNamedReceiver) {

@@ -219,7 +219,7 @@ def test_counting_each_message_once(run, compiled):
     const auto save = [](Saved& to, const Saved& saved) { to = saved; };
     const auto sum = [](auto bytes) { return bytes.size(); };
     std::thread sending([&] {
-      Sender sender = other.open_sender(endpoint.address(), "numbers", {{.durable = true}});
+      Sender sender = other.open_sender(endpoint.address(), "numbers", {{.durable = true, .no_rivals = true}});
       sender.send(std::span(data), 60s);
       sender.finish(60s);
     });

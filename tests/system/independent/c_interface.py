@@ -58,6 +58,8 @@ StreamOptions = struct(
     at_least_once=c_bool,
     attempts_folder=c_char_p,
     receiver_name=c_char_p,
+    counts_attempts=c_bool,
+    no_rivals=c_bool,
 )
 GroupOptions = struct(
     rank=c_int, size=c_int, members=POINTER(c_char_p), name=c_char_p, timeout=c_double, silence=c_double

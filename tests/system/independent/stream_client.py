@@ -23,7 +23,7 @@ pool = memoryview(content.pool(plan["seed"]))
 durable, seekable = plan["kind"] != "ephemeral", plan["kind"] == "seekable"
 settings: dict[str, Any] = {"state_folder": plan["state"], "mtu": plan["mtu"]} | plan.get("settings", {})
 endpoint = api.Endpoint(api.Key.from_file(plan["key"]), plan["listen"], **settings)
-options: dict[str, Any] = {"durable": durable, "seekable": seekable, "timeout": plan["timeout"]}
+options: dict[str, Any] = {"durable": durable, "no_rivals": True, "seekable": seekable, "timeout": plan["timeout"]}
 options["accepts_new_peer"] = plan.get("loses_state", False)  # Each process is killed before its successor starts.
 opened: dict[int, taketurns.Sender | taketurns.Receiver] = {}
 

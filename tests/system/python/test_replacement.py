@@ -7,6 +7,7 @@ import pytest
 import taketurns
 
 PATIENCE = 120
+DURABLE = {"durable": True, "no_rivals": True, "resume_from": taketurns.Cursor()}
 
 
 @pytest.fixture
@@ -17,7 +18,7 @@ def start(tmp_path):
 
 
 def open_ends(here, there, **options):
-    options |= {"durable": True, "resume_from": taketurns.Cursor()}
+    options = DURABLE | options
     return here.open_sender(there.address, "data", **options), there.open_receiver("data", **options)
 
 
@@ -30,7 +31,7 @@ def deliver(sender, receiver, data):
 
 
 def repeat_first(endpoint, there, **options):
-    sender = endpoint.open_sender(there.address, "data", durable=True, resume_from=taketurns.Cursor(), **options)
+    sender = endpoint.open_sender(there.address, "data", **(DURABLE | options))
     sender.send(b"first")
     sender.flush(timeout=PATIENCE)
     return sender
@@ -87,7 +88,20 @@ def test_attempts_come_from_one_place(start, tmp_path):
 
 def test_a_sender_takes_only_the_receiver_that_it_names(start):
     here, there = start("here"), start("there")
-    receiver = there.open_receiver("data", durable=True, resume_from=taketurns.Cursor(), receiver_name="rank-1")
+    receiver = there.open_receiver("data", **DURABLE, receiver_name="rank-1")
     with pytest.raises(taketurns.PeerSilentError, match="`receiver_name`"):
         repeat_first(here, there, receiver_name="rank-2", timeout=2)
-    deliver(start("other").open_sender(there.address, "data", durable=True, receiver_name="rank-1"), receiver, b"own")
+    deliver(
+        start("other").open_sender(there.address, "data", durable=True, no_rivals=True, receiver_name="rank-1"),
+        receiver,
+        b"own",
+    )
+
+
+def test_a_durable_stream_needs_a_statement(start):
+    here, there = start("here"), start("there")
+    with pytest.raises(taketurns.InvalidArgumentError, match="`no_rivals`.*`attempt` and `peer_attempt`"):
+        here.open_sender(there.address, "data", durable=True)
+    with pytest.raises(taketurns.InvalidArgumentError, match="`no_rivals`"):
+        there.open_receiver("data", durable=True, at_least_once=True, receiver_name="rank-1")
+    deliver(*open_ends(here, there, no_rivals=False, attempt=0, peer_attempt=0, receiver_name="rank-1"), b"first")

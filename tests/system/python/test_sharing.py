@@ -81,7 +81,7 @@ def test_another_thread_does_not_hide_what_is_ready(ends):
 
 
 def test_calls_that_began_before_a_seek_do_not_go_on_after_it(ends):
-    options = {"durable": True, "seekable": True}
+    options = {"durable": True, "no_rivals": True, "seekable": True}
     sender = ends[0].open_sender(ends[1].address, "data", queue_limit=1, **options)
     receiver = ends[1].open_receiver("data", **options)
     sender.send(b"delivered")

@@ -170,26 +170,28 @@ def test_unusable_arguments_are_refused_and_change_nothing(ends):
 
 
 def test_a_saved_cursor_resumes_a_durable_stream(ends):
-    sender, receiver = open_stream(ends, durable=True, resume_from=taketurns.Cursor())
+    sender, receiver = open_stream(ends, durable=True, no_rivals=True, resume_from=taketurns.Cursor())
     saved = json.dumps(deliver(sender, receiver, b"one").end)
     assert receiver.committed == taketurns.Cursor(1, 3, ends[0].extend_digest(0, b"one"))
     receiver.close()
-    receiver = ends[1].open_receiver("data", durable=True, resume_from=json.loads(saved))
+    receiver = ends[1].open_receiver("data", durable=True, no_rivals=True, resume_from=json.loads(saved))
     assert deliver(sender, receiver, b"two").end.messages == 2
 
 
 def test_a_durable_receiver_must_say_where_it_resumes(ends):
     with pytest.raises(taketurns.InvalidArgumentError, match="`resume_from`.*`at_least_once`"):
-        ends[1].open_receiver("data", durable=True)
-    assert ends[1].open_receiver("data", durable=True, at_least_once=True).committed == taketurns.Cursor()
+        ends[1].open_receiver("data", durable=True, no_rivals=True)
+    assert (
+        ends[1].open_receiver("data", durable=True, no_rivals=True, at_least_once=True).committed == taketurns.Cursor()
+    )
 
 
 def reopened_sender(ends, first, **options):
-    receiver = ends[1].open_receiver("data", durable=True, at_least_once=True)
-    sender = ends[0].open_sender(ends[1].address, "data", durable=True, **first)
+    receiver = ends[1].open_receiver("data", durable=True, no_rivals=True, at_least_once=True)
+    sender = ends[0].open_sender(ends[1].address, "data", durable=True, no_rivals=True, **first)
     deliver(sender, receiver, b"one")
     sender.close()
-    return ends[0].open_sender(ends[1].address, "data", durable=True, **options), receiver
+    return ends[0].open_sender(ends[1].address, "data", durable=True, no_rivals=True, **options), receiver
 
 
 def test_a_sender_resumes_only_once_it_has_shown_its_source(ends):
@@ -213,11 +215,13 @@ def test_another_source_version_diverges(ends):
 
 
 def test_a_seekable_stream_repairs_a_receiver_that_forgot(ends):
-    sender, receiver = open_stream(ends, durable=True, seekable=True)
+    sender, receiver = open_stream(ends, durable=True, no_rivals=True, seekable=True)
     deliver(sender, receiver, b"one")
     receiver.close()
     sender.send(b"two")
-    receiver = ends[1].open_receiver("data", durable=True, seekable=True, resume_from=taketurns.Cursor())
+    receiver = ends[1].open_receiver(
+        "data", durable=True, no_rivals=True, seekable=True, resume_from=taketurns.Cursor()
+    )
     with pytest.raises(taketurns.SeekRequestedError):
         sender.flush(timeout=PATIENCE)
     sender.seek(sender.seek_request)

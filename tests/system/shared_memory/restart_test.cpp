@@ -30,8 +30,9 @@ class LocalRestarts : public ProcessTest {
 
   void send() const {
     Endpoint endpoint(options("sender", 0, true));
-    Sender sender = endpoint.open_sender(loopback(kReceiverPort), "s",
-                                         {{.durable = true, .timeout = kForever, .source_version = "1"}});
+    Sender sender =
+        endpoint.open_sender(loopback(kReceiverPort), "s",
+                             {{.durable = true, .no_rivals = true, .timeout = kForever, .source_version = "1"}});
     for (;;) {
       for (int count = 0; count < 4; ++count) sender.send(Payload{message(sender.queued().messages)}, kForever);
       // A flush could wait for messages that the receiver has, and that are yet to be queued again.
@@ -45,7 +46,8 @@ class LocalRestarts : public ProcessTest {
   void receive(bool shared_memory) const {
     const uint64_t acknowledged = progress_->acknowledged;
     Endpoint endpoint(options("receiver", kReceiverPort, shared_memory));
-    Receiver receiver = endpoint.open_receiver("s", {{.durable = true, .timeout = kForever, .at_least_once = true}});
+    Receiver receiver =
+        endpoint.open_receiver("s", {{.durable = true, .no_rivals = true, .timeout = kForever, .at_least_once = true}});
     uint64_t next = receiver.committed().messages;
     if (next < acknowledged) throw std::runtime_error("acknowledged messages were lost");
     for (;; ++next) {

@@ -32,8 +32,8 @@ void carry_until_failure(int64_t skipped, int& failures) {
   const ByteVector message = random_bytes(100'000);
   allocations_left = skipped;
   try {
-    Sender sender = left.open_sender(right.address(), "stream", {{.durable = true}});
-    Receiver receiver = right.open_receiver("stream", {{.durable = true, .at_least_once = true}});
+    Sender sender = left.open_sender(right.address(), "stream", {{.durable = true, .no_rivals = true}});
+    Receiver receiver = right.open_receiver("stream", {{.durable = true, .no_rivals = true, .at_least_once = true}});
     sender.send(message, 0s);
     EXPECT_ANY_THROW(sender.finish(0s));
     // It polls, since a blocked caller would serve the endpoints in their own threads' place.
@@ -141,9 +141,12 @@ class Transfer {
     right_.emplace(options("right"));
     allocations_left = left;
     const auto twice = [](const auto& call) { return succeeds(call) || succeeds(call); };
-    return twice([this] { sender_ = left_->open_sender(right_->address(), "s", {{.durable = durable_}}); }) &&
+    return twice([this] {
+             sender_ = left_->open_sender(right_->address(), "s", {{.durable = durable_, .no_rivals = true}});
+           }) &&
            twice([this] {
-             receiver_ = right_->open_receiver("s", {{.durable = durable_, .on_change = [] {}, .at_least_once = true}});
+             receiver_ = right_->open_receiver(
+                 "s", {{.durable = durable_, .no_rivals = true, .on_change = [] {}, .at_least_once = true}});
            }) &&
            twice([this] { selector_.emplace().watch_acknowledged(*sender_, {.messages = 1}, 0); });
   }

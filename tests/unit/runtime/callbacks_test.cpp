@@ -197,8 +197,8 @@ TEST_F(Callbacks, CannotWait) {
 }
 
 TEST_F(Callbacks, ACallThatIsRefusedChangesNothing) {
-  Sender sender = left_.open_sender(right_.address(), "stream", {{.durable = true}});
-  Receiver receiver = right_.open_receiver("stream", {{.durable = true, .at_least_once = true}});
+  Sender sender = left_.open_sender(right_.address(), "stream", {{.durable = true, .no_rivals = true}});
+  Receiver receiver = right_.open_receiver("stream", {{.durable = true, .no_rivals = true, .at_least_once = true}});
   sender.send(kBytes, kPatient);
   const Cursor end = receiver.receive(kPatient).end;
   const Receiver caller = call_back(left_, [&] {

@@ -103,7 +103,7 @@ TEST_F(EndpointPair, GivesACallbacksExceptionToWhoeverWaits) {
 }
 
 TEST_F(EndpointPair, ClosingEndsCallsAndFreesThePortAndFolder) {
-  Receiver receiver = left_.open_receiver("stream", {{.durable = true, .at_least_once = true}});
+  Receiver receiver = left_.open_receiver("stream", {{.durable = true, .no_rivals = true, .at_least_once = true}});
   const auto wait_in_vain = [&] {
     EXPECT_THAT([&] { receiver.receive(kForever); }, throws_error(ErrorCode::cancelled, "closed"));
   };

@@ -44,6 +44,7 @@ TEST_P(LaneStreams, CarryMessagesOfEverySizeIntact) {
   SenderOptions sending;
   ReceiverOptions receiving;
   sending.durable = receiving.durable = receiving.at_least_once = true;
+  sending.no_rivals = receiving.no_rivals = true;
   Sender sender = left_.open_sender(right_.address(), "s", sending);
   Receiver receiver = right_.open_receiver("s", receiving);
   std::mt19937 random(1);

@@ -101,7 +101,9 @@ TEST_F(LongCallsOnALoop, OpeningOnAHungDisk) {
     EXPECT_TRUE(answers(loop_.address(), "idle"));
     const Descriptor writer(open(file.c_str(), O_WRONLY | O_CLOEXEC));
   });
-  const auto open_saved = [&] { transport_.open_receiver("saved", {{.durable = true, .at_least_once = true}}); };
+  const auto open_saved = [&] {
+    transport_.open_receiver("saved", {{.durable = true, .no_rivals = true, .at_least_once = true}});
+  };
   EXPECT_THAT(open_saved, throws_error(ErrorCode::storage, "cannot sync"));
   is_opening = false;
 }

@@ -29,7 +29,7 @@ class RunningTotal : public EndpointPair {
 TEST_F(RunningTotal, CountsEachMessageOnceHoweverOftenItIsKilled) {
   std::ofstream(folder_ / "key") << key_.to_text();
   right_.close();  // The example takes its port.
-  Sender sender = left_.open_sender(right_.address(), "numbers", {{.durable = true}});
+  Sender sender = left_.open_sender(right_.address(), "numbers", {{.durable = true, .no_rivals = true}});
   std::mt19937 random(1);
   uint64_t expected = 0;
   int status = 0;

@@ -28,7 +28,8 @@ class SenderWaits : public EndpointPair {
   /// Returns the result of a call that is waiting when the receiver returns without its message.
   bool result_across_a_seek(const std::function<bool()>& call) {
     std::future<bool> result = start(call);
-    receiver_ = right_.open_receiver("stream", {{.durable = true, .resume_from = Cursor{}, .seekable = true}});
+    receiver_ = right_.open_receiver("stream",
+                                     {{.durable = true, .no_rivals = true, .resume_from = Cursor{}, .seekable = true}});
     return result.get();
   }
 
@@ -42,7 +43,7 @@ class SenderWaits : public EndpointPair {
 
   void TearDown() override { left_.close(); }
 
-  const StreamOptions seekable_{.durable = true, .seekable = true, .accepts_new_peer = true};
+  const StreamOptions seekable_{.durable = true, .no_rivals = true, .seekable = true, .accepts_new_peer = true};
   const ByteVector message_ = random_bytes(1000);
   const Address address_ = right_.address();
   std::optional<Sender> sender_;
@@ -83,7 +84,8 @@ TEST_F(SenderWaits, APlaceThatIsReadWhileASeekIsRequestedCoversTheDroppedMessage
   receiver_->commit(receiver_->receive(kPatient).end, kPatient);
   sender_.reset();
   receiver_.reset();
-  sender_ = left_.open_sender(address_, "stream", {{.durable = true, .resume_from = first, .seekable = true}});
+  sender_ = left_.open_sender(address_, "stream",
+                              {{.durable = true, .no_rivals = true, .resume_from = first, .seekable = true}});
   ASSERT_EQ(left_.extend_digest(0, message_), first.digest);
   sender_->send(ByteVector(10), kPatient);
   receiver_ = right_.open_receiver("stream", {seekable_});
@@ -106,9 +108,9 @@ TEST_F(SenderWaits, FlushIgnoresLaterMessages) {
 
 TEST_F(SenderWaits, FinishOutlastsItsDeadlineUntilTheReceiverHasHeard) {
   EventLoop loop(options_for("loop"));
-  Sender sender = left_.open_sender(loop.address(), "other", {{.durable = true, .timeout = 1h}});
+  Sender sender = left_.open_sender(loop.address(), "other", {{.durable = true, .no_rivals = true, .timeout = 1h}});
   const std::unique_ptr<ReceiveStream> receiver =
-      loop.transport().open_receiver("other", {{.durable = true, .at_least_once = true}});
+      loop.transport().open_receiver("other", {{.durable = true, .no_rivals = true, .at_least_once = true}});
   sender.start_finish();
   while (!receiver->has_message()) loop.poll();
   receiver->commit(receiver->receive().value().end);
@@ -142,14 +144,15 @@ TEST_F(SenderWaits, LoopThatIsPolledRarelyAsksToStayForARoundTrip) {
 }
 
 TEST_F(SenderWaits, ReadyWatchIsNoFlush) {
-  receiver_ = right_.open_receiver("stream", {{.durable = true, .at_least_once = true}});
-  sender_ = left_.open_sender(address_, "stream", {{.durable = true}});
+  receiver_ = right_.open_receiver("stream", {{.durable = true, .no_rivals = true, .at_least_once = true}});
+  sender_ = left_.open_sender(address_, "stream", {{.durable = true, .no_rivals = true}});
   for (int i = 0; i < 2; ++i) sender_->send(message_, kPatient);
   receiver_->receive(kPatient);
   receiver_->commit(receiver_->receive(kPatient).end, kPatient);
   sender_->close();
 
-  sender_ = left_.open_sender(address_, "stream", {{.durable = true, .timeout = 2s, .resume_from = Cursor{}}});
+  sender_ = left_.open_sender(address_, "stream",
+                              {{.durable = true, .no_rivals = true, .timeout = 2s, .resume_from = Cursor{}}});
   Selector selector;
   selector.watch_acknowledged(*sender_, Cursor{}, 1);
   sender_->send(message_, kPatient);

@@ -49,7 +49,7 @@ TEST_F(StreamHandles, SendTheLastOfAQuickRunWithNoFurtherCall) {
 }
 
 TEST_F(StreamHandles, AcknowledgeNothingBeforeItsCommit) {
-  open({.durable = true, .at_least_once = true});
+  open({.durable = true, .no_rivals = true, .at_least_once = true});
   sender_->send(random_bytes(100), kPatient);
   const Cursor end = expect_message(random_bytes(100));
   EXPECT_THAT([&] { sender_->flush(100ms); }, throws_error(ErrorCode::deadline, to_string(right_.address())));
@@ -116,7 +116,7 @@ TEST_F(StreamHandles, LetGoOfABufferWhoseWaitIsCutShort) {
 }
 
 TEST_F(StreamHandles, HoldASenderBackAtItsQueueLimit) {
-  open({.durable = true, .at_least_once = true}, Bytes(2'500'000));
+  open({.durable = true, .no_rivals = true, .at_least_once = true}, Bytes(2'500'000));
   const ByteVector message = random_bytes(1'000'000);
   sender_->send(message, 0s);
   sender_->send(message, 0s);
@@ -137,8 +137,8 @@ TEST_F(StreamHandles, CarryABurstBeyondTheQueueLimitWithOneCommit) {
     sender_.reset();
     receiver_.reset();
     const std::string name = durable ? "durable" : "ephemeral";
-    sender_ = left_.open_sender(right_.address(), name, {{.durable = durable}}, Bytes(250'000));
-    receiver_ = right_.open_receiver(name, {{.durable = durable, .at_least_once = true}});
+    sender_ = left_.open_sender(right_.address(), name, {{.durable = durable, .no_rivals = true}}, Bytes(250'000));
+    receiver_ = right_.open_receiver(name, {{.durable = durable, .no_rivals = true, .at_least_once = true}});
     const ByteVector bucket = random_bytes(100'000);
     const std::jthread sending([&] {
       for (int i = 0; i < 60; ++i) sender_->send(bucket, kPatient);
@@ -161,7 +161,7 @@ TEST_F(StreamHandles, QueueAWholeBurstForAReceiverThatIsStillSendingItsOwn) {
 }
 
 TEST_F(StreamHandles, FlushNoOtherBytesThanThoseDelivered) {
-  open({.durable = true, .at_least_once = true});
+  open({.durable = true, .no_rivals = true, .at_least_once = true});
   std::vector<Cursor> steps;
   for (uint64_t step = 0; step < 3; ++step) {
     sender_->send(random_bytes(100, step), kPatient);
@@ -169,7 +169,8 @@ TEST_F(StreamHandles, FlushNoOtherBytesThanThoseDelivered) {
     receiver_->commit(steps.back(), kPatient);
   }
   sender_.reset();
-  sender_ = left_.open_sender(right_.address(), "stream", {{.durable = true, .resume_from = steps[0]}});
+  sender_ =
+      left_.open_sender(right_.address(), "stream", {{.durable = true, .no_rivals = true, .resume_from = steps[0]}});
   ASSERT_EQ(left_.extend_digest(0, random_bytes(100, 0)), steps[0].digest);
   sender_->send(random_bytes(100, 99), kPatient);
   EXPECT_THAT([&] { sender_->flush(kPatient); }, throws_error(ErrorCode::diverged));
@@ -177,7 +178,7 @@ TEST_F(StreamHandles, FlushNoOtherBytesThanThoseDelivered) {
 }
 
 TEST_F(StreamHandles, ResumeFromWhatWasQueuedAtAFlush) {
-  open({.durable = true, .at_least_once = true});
+  open({.durable = true, .no_rivals = true, .at_least_once = true});
   sender_->send(random_bytes(100), kPatient);
   receiver_->commit(expect_message(random_bytes(100)), kPatient);
   sender_->flush(kPatient);
@@ -186,7 +187,8 @@ TEST_F(StreamHandles, ResumeFromWhatWasQueuedAtAFlush) {
 
   const auto resume = [&](const Cursor& place) {
     sender_.reset();
-    sender_ = left_.open_sender(right_.address(), "stream", {{.durable = true, .resume_from = place}});
+    sender_ =
+        left_.open_sender(right_.address(), "stream", {{.durable = true, .no_rivals = true, .resume_from = place}});
   };
   const Cursor without_digest{flushed.messages, flushed.bytes};
   resume(without_digest);
@@ -234,7 +236,7 @@ TEST_F(StreamHandles, FailWhenNoPeerHasTheKey) {
 }
 
 TEST_F(StreamHandles, ResumeAfterTheReceiverRestarts) {
-  open({.durable = true, .at_least_once = true});
+  open({.durable = true, .no_rivals = true, .at_least_once = true});
   for (uint64_t seed = 0; seed < 3; ++seed) sender_->send(random_bytes(1000, seed), kPatient);
   const Cursor first = expect_message(random_bytes(1000, 0));
   receiver_->commit(first, kPatient);
@@ -243,7 +245,7 @@ TEST_F(StreamHandles, ResumeAfterTheReceiverRestarts) {
   const uint16_t port = right_.address().port;
   right_.close();
   right_ = Endpoint(options_for("right", port));
-  receiver_ = right_.open_receiver("stream", {{.durable = true, .at_least_once = true}});
+  receiver_ = right_.open_receiver("stream", {{.durable = true, .no_rivals = true, .at_least_once = true}});
   EXPECT_EQ(receiver_->committed(), first);
   expect_message(random_bytes(1000, 1));
   receiver_->commit(expect_message(random_bytes(1000, 2)), kPatient);
@@ -251,7 +253,7 @@ TEST_F(StreamHandles, ResumeAfterTheReceiverRestarts) {
 }
 
 TEST_F(StreamHandles, SeekToAReceiverThatLostItsDisk) {
-  const StreamOptions options{.durable = true, .seekable = true, .accepts_new_peer = true};
+  const StreamOptions options{.durable = true, .no_rivals = true, .seekable = true, .accepts_new_peer = true};
   open(options);
   sender_->send(random_bytes(1000, 0), kPatient);
   receiver_->commit(expect_message(random_bytes(1000, 0)), kPatient);
@@ -272,13 +274,13 @@ TEST_F(StreamHandles, SeekToAReceiverThatLostItsDisk) {
 }
 
 TEST_F(StreamHandles, KeepAReportedSeekRequestThroughAFailure) {
-  const StreamOptions options{.durable = true, .seekable = true};
+  const StreamOptions options{.durable = true, .no_rivals = true, .seekable = true};
   open(options);
   sender_->send(random_bytes(1000, 0), kPatient);
   receiver_->commit(expect_message(random_bytes(1000, 0)), kPatient);
   sender_->close();
-  sender_ =
-      left_.open_sender(right_.address(), "stream", {{.durable = true, .resume_from = Cursor{}, .seekable = true}});
+  sender_ = left_.open_sender(right_.address(), "stream",
+                              {{.durable = true, .no_rivals = true, .resume_from = Cursor{}, .seekable = true}});
   sender_->send(random_bytes(10, 1), kPatient);
   ASSERT_FALSE(sender_->flush(kPatient));
 

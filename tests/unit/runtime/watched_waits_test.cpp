@@ -49,21 +49,21 @@ class WatchBetweenCommits : public EndpointPair {
   void watch_the_first_of(size_t batch) {
     const std::vector<std::byte> message(8);
     {
-      Sender first = left_.open_sender(right_.address(), "steps", {{.durable = true}});
+      Sender first = left_.open_sender(right_.address(), "steps", {{.durable = true, .no_rivals = true}});
       for (size_t count = 0; count < batch; ++count) first.send(message, kPatient);
       for (size_t count = 1; count < batch; ++count) std::ignore = receiver_.receive(kPatient);
       receiver_.commit(receiver_.receive(kPatient).end, kPatient);
       first.flush(kPatient);
     }
-    sender_.emplace(without_state_.open_sender(right_.address(), "steps",
-                                               {{.durable = true, .timeout = 2s, .resume_from = Cursor{}}}));
+    sender_.emplace(without_state_.open_sender(
+        right_.address(), "steps", {{.durable = true, .no_rivals = true, .timeout = 2s, .resume_from = Cursor{}}}));
     sender_->send(message, kPatient);
     selector_.watch_acknowledged(*sender_, sender_->queued(), 1);
   }
   bool has_failed() const { return sender_ && sender_->status().error; }
 
-  Receiver receiver_ =
-      right_.open_receiver("steps", {{.durable = true, .accepts_new_peer = true, .at_least_once = true}});
+  Receiver receiver_ = right_.open_receiver(
+      "steps", {{.durable = true, .no_rivals = true, .accepts_new_peer = true, .at_least_once = true}});
   Endpoint without_state_{options_for("empty")};
   std::optional<Sender> sender_;
   Selector selector_;

@@ -27,6 +27,7 @@ class End:
         self.options = {
             "timeout": PLAN["stream_timeout"],
             "durable": spec["kind"] != "ephemeral",
+            "no_rivals": not PLAN["attempts"],
             "seekable": spec["kind"] == "seekable",
         }
         if spec["accepts"]:

@@ -335,6 +335,7 @@ void Application::open() {
   delays_left_ = 60;  // On a long stream, the application's own delays must not pass for a hang.
   const bool counts = facts().statement == Statement::attempts;
   const Cursor start = open_stream({.durable = facts().durable,
+                                    .no_rivals = !counts,
                                     .timeout = end.timeout,
                                     .resume_from = end.saves_cursor ? std::optional(setup_.saved_cursor) : std::nullopt,
                                     .seekable = end.seekable,

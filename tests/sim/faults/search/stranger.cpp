@@ -43,10 +43,12 @@ void Stranger::take_address_of(size_t node) {
       };
       receiver = transport.open_receiver(
           stream.facts.name, {{.durable = true,
+                               .no_rivals = stream.facts.statement != Statement::attempts,
                                .timeout = kForever,
                                .seekable = true,
                                .on_change = require_no_sender,
                                .attempt = 1000,
+                               .peer_attempt = 0,
                                .receiver_name = stream.facts.statement == Statement::attempts ? "stranger" : ""}});
     }
     return receivers;

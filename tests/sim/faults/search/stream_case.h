@@ -14,8 +14,8 @@ constexpr Role other(Role role) { return role == kSender ? kReceiver : kSender; 
 
 /// What the applications say about their predecessors.
 enum class Statement : uint8_t {
-  none,
-  all_are_dead,  ///< That is `accepts_new_peer`, and need not be true.
+  none,          ///< Only `no_rivals`, which need not be true.
+  all_are_dead,  ///< The same, with `accepts_new_peer`.
   attempts,      ///< With the receiver's name.
 };
 
