@@ -59,7 +59,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [own-udp-transport](own-udp-transport.md) | Build a transport on UDP, with one-way sessions and idempotent frames. | Stands |
 | [wire-version-2](wire-version-2.md) | Give frames a length and the handshake options, and refuse other versions explicitly. | Stands in version 4 |
 | [delivery](delivery.md) | Acknowledge only what both ends have saved, and fence old incarnations. | Stands |
-| [fencing](fencing.md) | Admit a new process only by its own folder or by a statement, and wait out the last receiver's lease. | Stands |
+| [fencing](fencing.md) | Require a statement about rivals, admit a new process only by its own folder or by that, and wait out the last receiver's lease. | Stands |
 | [fencing-by-ages](fencing-by-ages.md) | Order processes by their ages, and fail an end that was frozen unwatched for longer than a lease. | Replaced by [fencing](fencing.md) |
 | [resuming](resuming.md) | Keep one kind of digest, remember only commits, and let a cursor name its issuer. | Stands |
 | [waits-that-cannot-end](waits-that-cannot-end.md) | Have each heartbeat say what its end is waiting for. | Stands |
