@@ -37,7 +37,7 @@ void drop_earlier_laps(std::vector<Copy>& copies) {
 
 CursorFile::CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Duration read_timeout)
     : disk_(disk), file_(std::move(file)), on_saved_(std::move(on_saved)), alive_(std::make_shared<CursorFile*>(this)) {
-  if (disk_ != nullptr) load(disk_->read(file_, read_timeout));
+  load(disk_->read(file_, read_timeout));
 }
 
 void CursorFile::load(ByteSpan contents) {
@@ -74,7 +74,6 @@ void CursorFile::save(const SavedState& state) {
   const bool is_remembered = unwritten_ > 0 && history_.places().back() == state.cursor;
   if (state.cursor != wanted_.cursor && !is_remembered) remember(state.cursor);
   wanted_ = state;
-  if (disk_ == nullptr) saved_ = state;
   start_write();
 }
 
@@ -85,7 +84,6 @@ void CursorFile::forget_places() {
 }
 
 void CursorFile::remember(const Cursor& place) {
-  if (disk_ == nullptr) return;
   history_.add(place);
   unwritten_ = std::min(unwritten_ + 1, history_.places().size());
 }

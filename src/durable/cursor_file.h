@@ -6,8 +6,7 @@
 namespace taketurns {
 
 /// Keeps a SavedState, and the history of its cursor, in a ring of pages. Each page has two checksummed copies, a disk
-/// block apart, and saves alternate between them. A torn write thus leaves the one before it. With no disk, for an
-/// ephemeral stream, every save is done at once and there is no history.
+/// block apart, and saves alternate between them. A torn write thus leaves the one before it.
 class CursorFile {
  public:
   static constexpr size_t kCopyStride = StateCopy::kMaxSize;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "durable/digest.h"
+
 namespace taketurns {
 namespace {
 
@@ -38,10 +40,24 @@ bool follows_holder(const Credentials& end, const Credentials& peer) {
 
 }  // namespace
 
-Fence::Fence(const Credentials& own, const SavedHolder& holder, const Clock& clock, bool grants_leases)
-    : clock_(clock), grants_leases_(grants_leases), own_(own), holder_(holder.origin) {
-  own_.peer_origin = holder_;
-  if (holder.awaits_expiry) lease_expires_ = clock.awake() + kSuccessorsWait - holder.waited;
+Fence::Fence(uint64_t incarnation, const StreamOptions& options, const Clock& clock)
+    : clock_(clock),
+      receiver_name_(extend_crc(0, std::as_bytes(std::span(options.receiver_name)))),
+      own_{.incarnation = incarnation} {}
+
+void Fence::resume(const SavedState& saved, const Disk& disk, const StreamOptions& options, bool grants_leases) {
+  grants_leases_ = grants_leases;
+  own_.highest_epoch = saved.highest_epoch;
+  own_.peer_epoch = saved.peer_epoch;
+  own_.identity = saved.identity != 0 ? saved.identity : own_.incarnation;
+  own_.peer_identity = saved.peer.identity;
+  own_.origin = {disk.lock(), disk.folder(), saved.openings + 1, options.attempt.value_or(0)};
+  own_.peer_origin = holder_ = saved.holder.origin;
+  own_.peer_attempt = options.peer_attempt.value_or(0);
+  own_.accepts_new_peer = options.accepts_new_peer;
+  own_.has_unknown_past = saved.peer_epoch == 0 && options.resume_from.value_or(Cursor{}).messages > 0 &&
+                          own_.origin.attempt == 0 && options.attempts_folder.empty();
+  if (saved.holder.awaits_expiry) lease_expires_ = clock_.awake() + kSuccessorsWait - saved.holder.waited;
 }
 
 // No clock that outlasts this process can be trusted not to jump, so the wait is saved as it passes.
@@ -49,6 +65,23 @@ SavedHolder Fence::holder() const {
   if (!awaits_expiry()) return {holder_};
   const Duration waited = kSuccessorsWait - (lease_expires_ - clock_.awake());
   return {holder_, true, waited - waited % kWaitSavedEvery};
+}
+
+// Without a name, a receiver that other senders have reached in another way is known to be another worker too.
+bool Fence::is_stranger(const Offer& offer, uint64_t dialled) const {
+  if (offer.receiver_name != receiver_name_) return true;
+  const bool has_another_name = dialled != 0 && dialled != offer.dialled;
+  return receiver_name_ == 0 && has_another_name && offer.knows_receiver &&
+         offer.credentials.peer_identity != own_.identity;
+}
+
+// An attempt shows the order, and not whose attempt it is. A name shows that, and so does a cursor of the stream.
+bool Fence::is_new_to(const Offer& offer, uint64_t committed_bytes) const {
+  const Credentials& sender = offer.credentials;
+  if (!offer.knows_receiver || sender.peer_identity == own_.identity) return false;
+  if (own_.accepts_new_peer || sender.accepts_new_peer) return false;
+  const bool continues_stream = committed_bytes > 0 && committed_bytes >= offer.acknowledged_bytes;
+  return !is_later_attempt(own_, sender) || (receiver_name_ == 0 && !continues_stream);
 }
 
 Fence::Verdict Fence::judge(const Credentials& peer) const {

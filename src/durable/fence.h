@@ -21,16 +21,23 @@ class Fence {
     superseded,  // A later incarnation of this end has been admitted.
   };
 
-  /// Only a durable sender `grants_leases`.
-  Fence(const Credentials& own, const SavedHolder& holder, const Clock& clock, bool grants_leases);
+  Fence(uint64_t incarnation, const StreamOptions& options, const Clock& clock);
+  /// A durable end calls this next. Only a sender `grants_leases`.
+  void resume(const SavedState& saved, const Disk& disk, const StreamOptions& options, bool grants_leases);
 
   const Credentials& credentials() const { return own_; }
+  /// See Offer.
+  uint64_t receiver_name() const { return receiver_name_; }
   SavedHolder holder() const;
   /// Call it before any peer is judged.
   void set_attempts(SharedFolders::Attempts attempts) {
     own_.origin.attempt = attempts.own, own_.peer_attempt = attempts.peer;
   }
 
+  /// At a receiver: whether the sender means another worker. `dialled` is how the last one reached this one.
+  bool is_stranger(const Offer& offer, uint64_t dialled) const;
+  /// At a receiver: whether the sender last dealt with another state here, and nothing says that this one replaces it.
+  bool is_new_to(const Offer& offer, uint64_t committed_bytes) const;
   /// The part of admit() that is not about epochs. It changes nothing.
   Verdict judge(const Credentials& peer) const;
   /// A new incarnation is issued an epoch above `floor`.
@@ -58,7 +65,8 @@ class Fence {
   void make_holder(const Credentials& peer);
 
   const Clock& clock_;
-  const bool grants_leases_;
+  const uint64_t receiver_name_;
+  bool grants_leases_ = false;
   Credentials own_;
   EndOrigin holder_;
   bool is_holder_confirmed_ = true;

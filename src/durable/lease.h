@@ -16,12 +16,11 @@ inline constexpr Duration kSuccessorsWait = kLease + std::chrono::milliseconds(2
 /// The receiver's side of its lease.
 class Lease {
  public:
-  /// `disk` is null for an ephemeral stream, which can have no successor.
-  explicit Lease(const Disk* disk) : disk_(disk), opened_(disk != nullptr ? disk->uptime() : Duration{}) {}
+  explicit Lease(const Disk& disk) : disk_(disk), opened_(disk.uptime()) {}
 
   /// The time since the opening. Unlike the core's time, this is read afresh, and goes on while the host is suspended.
-  Duration stamp() const { return disk_ != nullptr ? disk_->uptime() - opened_ : Duration{}; }
-  bool holds() const { return disk_ == nullptr || stamp() < ends_; }
+  Duration stamp() const { return disk_.uptime() - opened_; }
+  bool holds() const { return stamp() < ends_; }
   /// Whether a renewal is worth asking a disk.
   bool would_gain_by(Duration echoed) const { return echoed + kLease * 3 / 4 > ends_; }
   /// A sender that has saved this end as the holder has echoed this stamp.
@@ -30,7 +29,7 @@ class Lease {
   }
 
  private:
-  const Disk* disk_;
+  const Disk& disk_;
   Duration opened_;
   Duration ends_ = Duration::min();
 };

@@ -1,7 +1,5 @@
 #include "stream/inbox.h"
 
-#include <fmt/format.h>
-
 #include <cassert>
 
 #include "base/despite_exceptions.h"
@@ -17,33 +15,15 @@ constexpr int kRoundsToSpare = 4;
 
 Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options, uint64_t& ephemeral_epoch)
     : StreamEnd(context, std::move(name), options, "receiver"),
-      reassembly_(ledger_.resumed.start, options, digest_function()),
+      reassembly_(start(), options, digest_function()),
       committing_(reassembly_.handed_over()),
       committed_(committing_),
       prompt_commits_(options.prompt_commits),
       ephemeral_epoch_(ephemeral_epoch),
       is_position_confirmed_(!options.checks_position) {
   if (options.window < Bytes(0) || options.max_message < Bytes(0)) refuse("a size is negative");
-  // Nothing in a state folder tells a restart from a restore, or a first run from one whose folders were both wiped.
-  if (durable_ && !options.resume_from && !seekable_ && !options.at_least_once) {
-    refuse(
-        "a durable receiver must say where it resumes. Pass the cursor that you save with your own state as "
-        "`resume_from`, and a zero cursor at first. Or set `at_least_once`, if messages may come again after a crash "
-        "or a restore");
-  }
   if (context.inboxes.contains(name_)) refuse("a receiver of this name is already open");
-  if (is_before(committed_, ledger_.saved().cursor) && !seekable_) {
-    fail(ErrorCode::history_lost, fmt::format("the receiving application resumes at byte {}, but had committed {}",
-                                              committed_.bytes, ledger_.saved().cursor.bytes));
-  }
-  if (!ledger_.resumed.is_linked) {
-    ledger_.remember({});
-    ledger_.source_version = Ledger::kUnknownVersion;
-  }
-  if (durable_) {
-    committed_ends_ =
-        std::make_unique<MessageEnds>(context.disk, name_, ledger_.history(), ledger_.resumed.start, timeout_);
-  }
+  if (durability_) resume(options);
   predecessor_ = context.closed_receivers.take(name_);
   take_attempt([] {});
   context.inboxes.emplace(name_, this);
@@ -52,10 +32,10 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
 Inbox::~Inbox() {
   InboxTable* const session = session_;
   despite_exceptions([&] {
-    if (session != nullptr && !durable_ && committed_.ended && is_ending())
+    if (session != nullptr && !durability_ && committed_.ended && is_ending())
       session->keep_for(std::min(timeout_, kMaxLastWordsTime));
     if (session != nullptr) session->flush();
-    if (peer_heard_ && !durable_ && !committed_.ended) fail(ErrorCode::aborted, "it was closed before its end");
+    if (peer_heard_ && !durability_ && !committed_.ended) fail(ErrorCode::aborted, "it was closed before its end");
   });
   despite_exceptions([&] {
     detach();
@@ -74,7 +54,7 @@ PeerDetails Inbox::peer_details() const {
 void Inbox::leave_last_words() {
   const Time now = context_.clock.now();
   const uint64_t sender = fence_.credentials().peer_incarnation;
-  if (predecessor_ && !durable_ && sender == 0) context_.closed_receivers.add(name_, std::move(*predecessor_), now);
+  if (predecessor_ && !durability_ && sender == 0) context_.closed_receivers.add(name_, std::move(*predecessor_), now);
   if (!has_lasting_failure()) return;
   const Reset failure = reset_for({}).value();
   context_.closed_receivers.add(
@@ -105,7 +85,7 @@ std::optional<Message> Inbox::receive() {
   if (!has_message()) return std::nullopt;
   try {
     Message message = reassembly_.take();
-    if (durable_) message.end.issuer = fence_.credentials().incarnation & Cursor::kMaxIssuer;
+    if (durability_) message.end.issuer = fence_.credentials().incarnation & Cursor::kMaxIssuer;
     uncommitted_.push_back(reassembly_.handed_over());
     context_.received += Bytes(message.payload.bytes.size());
     note_progress();
@@ -134,12 +114,11 @@ void Inbox::commit(const Cursor& end) {
     refuse("only the end of a received message can be committed");
   }
   committing_ = uncommitted_[count - 1];
-  if (durable_ && count > 1 && !sender_seeks_) committed_ends_->save(uncommitted_, count);
+  if (durability_ && count > 1 && !sender_seeks_) durability_->committed_ends->save(uncommitted_, count);
   for (uint64_t i = 0; i < count; ++i) uncommitted_.pop_front();
   note_progress();
   waits_.on_committed();
-  save(committing_);
-  if (durable_) return;
+  if (durability_) return save(committing_);
   const bool small = end.bytes - committed_.bytes < Progress::kSmallCommitBytes && !end.ended && !prompt_commits_ &&
                      !sender_awaits_commits_;
   committed_ = committing_;
@@ -148,23 +127,8 @@ void Inbox::commit(const Cursor& end) {
   notify();
 }
 
-void Inbox::save_commit() {
-  save(committing_, acknowledged_.ended || (ledger_.wanted().finished && committing_.ended));
-  if (acknowledged_.ended && ledger_.saved().finished) mark_finished();
-}
-
-void Inbox::on_saved() {
-  const SavedState& saved = ledger_.saved();
-  if (saved.cursor.messages > committed_.messages && saved.cursor.messages <= committing_.messages) {
-    committed_ = saved.cursor;
-  }
-  if (saved.finished && acknowledged_.ended) mark_finished();
-  answer_accepted_ ? owe_status({}) : answer();
-  assert_invariants();
-}
-
 // The sender may have finished and exited, and its last Progress may be lost. An ephemeral end is final without it.
-bool Inbox::needs_no_peer() const { return committed_.ended && !durable_; }
+bool Inbox::needs_no_peer() const { return committed_.ended && !durability_; }
 
 void Inbox::on_watched(Duration time_left) {
   if (answer_accepted_) return;
@@ -175,14 +139,6 @@ void Inbox::on_watched(Duration time_left) {
 
 Waiting::For Inbox::obstacle() const {
   return reassembly_.has_message() || !uncommitted_.empty() ? Waiting::For::application : Waiting::For::nothing;
-}
-
-void Inbox::on_confirmation(const Confirmation& confirmation) {
-  const bool is_own = durable_ && confirmation.receiver_identity == fence_.credentials().identity;
-  if (!is_own || is_over() || !is_position_confirmed_ || !committed_.ended || confirmation.end != committed_) return;
-  peer_heard_ = true;
-  acknowledged_ = committed_;
-  save_commit();
 }
 
 void Inbox::on_reset(const Reset& reset) {
@@ -201,13 +157,15 @@ void Inbox::on_progress(const Progress& progress) {
     on_opening_heartbeat(progress.waiting.read());
     return send_keepalive();
   }
-  follow_echo(progress.echo);
+  if (durability_) {
+    follow_echo(progress.echo);
+    if (progress.source_version != Ledger::kUnknownVersion) ledger().source_version = progress.source_version;
+  }
   fence_.confirm_holder();
   answer_accepted_ = true;
   replayed_ = progress.replayed;
   impasse_ = progress.impasse;
   sender_awaits_commits_ = progress.awaits_commits;
-  if (progress.source_version != Ledger::kUnknownVersion) ledger_.source_version = progress.source_version;
   fence_.adopt_epoch(progress.receiver_epoch);
   deaf_until_ = progress.hears_receiver ? Time() : context_.clock.now() + kStallAfter;
   const bool is_heard = progress.hears_receiver && has_message() == reassembly_.has_message();
@@ -218,27 +176,13 @@ void Inbox::on_progress(const Progress& progress) {
     acknowledged_ = progress.acknowledged;
     notify();
   }
-  save_commit();
+  if (durability_) {
+    save_commit();
+  } else if (acknowledged_.ended) {
+    mark_finished();
+  }
   pass_on(progress.blocked);
   owe_status({});
-}
-
-// A sender that was replaced too would echo for ever. So with a shared folder, that must also show no successor.
-void Inbox::follow_echo(Duration echo) {
-  if (!guard_) return renew_lease(echo);
-  last_echo_ = echo;
-  if (!lease_.would_gain_by(echo) || std::exchange(is_checking_attempt_, true)) return;
-  guard_->check([this, echo](const std::optional<Error>& error) {
-    is_checking_attempt_ = false;
-    if (error) return fail(error->code(), error->what());
-    renew_lease(echo);
-    if (last_echo_ > echo) follow_echo(last_echo_);
-  });
-}
-
-void Inbox::renew_lease(Duration echo) {
-  if (reassembly_.has_message() && !has_message()) notify();
-  lease_.renew(echo);
 }
 
 // Only a wait for a message depends on the sending application. One for a commit's acknowledgement ends by itself.
@@ -298,17 +242,10 @@ std::optional<Status> Inbox::take_status() {
                 wants_more(),
                 blocked_send(),
                 liveness_.rest_left(),
-                lease_.stamp()};
+                stamp()};
 }
 
-std::optional<Cursor> Inbox::replayed_place() const {
-  if (!durable_ || replayed_ == 0 || replayed_ >= committed_.messages) return std::nullopt;
-  const std::optional<Cursor> commit = ledger_.history().last_within(replayed_);
-  const std::optional<Cursor> end = committed_ends_->last_within(replayed_);
-  return end && end->messages > commit.value_or(Cursor{}).messages ? end : commit;
-}
-
-bool Inbox::wants_more() const { return waits_.cannot_commit() && !uncommitted_.empty() && !ledger_.is_writing(); }
+bool Inbox::wants_more() const { return waits_.cannot_commit() && !uncommitted_.empty() && !is_saving(); }
 
 WaitToken Inbox::blocked_send() const {
   const Cursor& next = reassembly_.handed_over();

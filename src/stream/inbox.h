@@ -1,6 +1,5 @@
 #pragma once
 
-#include "durable/message_ends.h"
 #include "stream/mutual_waits.h"
 #include "stream/reassembly.h"
 #include "stream/stream_end.h"
@@ -30,7 +29,9 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   bool relocate(const Relocation& relocation) override { return reassembly_.relocate(relocation); }
   Bytes arrived() const override { return reassembly_.arrived(); }
   std::optional<Message> receive() override;
-  bool has_message() const override { return reassembly_.has_message() && lease_.holds(); }
+  bool has_message() const override {
+    return reassembly_.has_message() && (!durability_ || durability_->lease.holds());
+  }
   void commit(const Cursor& end) override;
   void hurry_commits() override { owe_status({}); }
   bool is_asleep() const override { return may_sleep(); }
@@ -69,39 +70,37 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   Impasse impasse() const override { return impasse_; }
 
   bool admit(InboxTable& session, const Offer& offer);
-  bool is_stranger(const Offer& offer) const;
-  /// Whether the sender last dealt with another state here, and nothing says that this one replaces it.
-  bool is_new_to(const Offer& offer) const;
   void leave_last_words();
-  void save_commit();
   bool can_answer() const {
     return is_position_confirmed_ && has_saved_itself() && settled_epoch() == fence_.credentials().peer_epoch;
   }
   bool wants_more() const;
-  /// The last remembered commit within the messages that the sender has queued again, if it is behind the commit.
-  std::optional<Cursor> replayed_place() const;
   WaitToken blocked_send() const;
   void pass_on(WaitToken token);
   /// `cause` is replaced if the stream is over.
   Detached detached(const Binding& binding, Detached::Cause cause) const;
-  /// The latest sender epoch that is safe to reveal, which is normally the latest one on disk.
-  uint64_t settled_epoch() const;
   void answer();
   void send_keepalive();
   void send_failure(const Reset& failure);
   void detach();
   void assert_invariants() const;
-  void follow_echo(Duration echo);
-  void renew_lease(Duration echo);
   void follow_rest(const Progress& progress);
   void owe_status(Duration within);
+  Duration stamp() const { return durability_ ? durability_->lease.stamp() : Duration{}; }
 
-  Lease lease_{durable_ ? &context_.disk : nullptr};
-  Duration last_echo_{};
-  bool is_checking_attempt_ = false;
+  // inbox_durability.cpp resumes, saves commits and keeps the lease.
+  void resume(const ReceiverOptions& options);
+  void record_sender(const Offer& offer);
+  void save_commit();
+  /// The latest sender epoch that is safe to reveal, which is normally the latest one on disk.
+  uint64_t settled_epoch() const;
+  void follow_echo(Duration echo);
+  void renew_lease(Duration echo);
+  /// The last remembered commit within the messages that the sender has queued again, if it is behind the commit.
+  std::optional<Cursor> replayed_place() const;
+
   Reassembly reassembly_;
-  Ring<Cursor> uncommitted_;                     // The ends of the messages handed over since the last commit.
-  std::unique_ptr<MessageEnds> committed_ends_;  // This is null if the stream is ephemeral.
+  Ring<Cursor> uncommitted_;  // The ends of the messages handed over since the last commit.
   Cursor committing_;
   Cursor committed_;
   Cursor acknowledged_;

@@ -12,25 +12,19 @@ void Inbox::on_offer(InboxTable& session, const Offer& offer) {
   session_ = &session;
   binding_ = offer.binding;
   session.attach(binding_, *this);
-  ledger_.peer = {offer.credentials.identity, offer.dialled};
   sender_opened_ = context_.clock.now() - offer.age;
   if (offer.has_saved_itself) fence_.confirm_holder();
-  sender_seeks_ = offer.seekable;
   sender_acknowledged_ = offer.acknowledged_bytes;
   peer_heard_ = true;
   reassembly_.forget_incomplete();
-  if (reassembly_.whole().messages == 0) ledger_.source_version = offer.source_version;
   answer_ = {.binding = binding_,
+             .credentials = fence_.credentials(),
              .seekable = seekable_,
              .committed = committed_,
              .held = reassembly_.whole(),
-             .handed_over = reassembly_.handed_over().messages,
-             .crc_bytes = ledger_.crc_bytes,
-             .source_version = ledger_.source_version};
-  const std::optional<Cursor> commit = ledger_.history().last_within_bytes(offer.acknowledged_bytes);
-  if (offer.acknowledged_bytes < committed_.bytes && commit && commit->messages > 0) answer_.last_acknowledged = commit;
+             .handed_over = reassembly_.handed_over().messages};
   announced_ = {};
-  save_commit();
+  if (durability_) record_sender(offer);
   on_offer_repeated();
 }
 
@@ -52,9 +46,9 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
     return reset(ErrorCode::incompatible, cause);
   };
 
-  if ((offer.safeguard != Safeguard::none) != durable_)
+  if ((offer.safeguard != Safeguard::none) != (durability_ != nullptr))
     return refuse_options("one end is durable and the other is not");
-  if (is_stranger(offer)) {
+  if (fence_.is_stranger(offer, durability_ ? ledger().peer.dialled : 0)) {
     const std::string cause = fmt::format("the sender at {} asks for another receiver", to_string(session.peer()));
     refusal_.emplace(ErrorCode::peer_silent, cause + ". Both ends must give the same `receiver_name`");
     return reject(Detached{offer.binding, Detached::Cause::stranger});
@@ -62,7 +56,7 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   // Each end learns of the other's latest attempt only in its own way.
   if (offer.safeguard != safeguard_)
     return refuse_options("both ends must have the same one of `no_rivals`, `attempt` and `attempts_folder`");
-  if (!durable_) {
+  if (!durability_) {
     if (offer.credentials.epoch != 0 && offer.credentials.peer_incarnation != own.incarnation) {
       if (predecessor_ && predecessor_->sender == offer.credentials.incarnation)
         return reject(Reset{offer.binding, predecessor_->code, predecessor_->reason});
@@ -89,7 +83,8 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   const bool answer_pending = session_ != nullptr && settled_epoch() != own.peer_epoch;
   if (answer_pending && offer.credentials.incarnation != own.peer_incarnation) return reject(not_now);
   const Fence::Verdict order = fence_.judge(offer.credentials);
-  const bool is_new = (order == Fence::Verdict::admitted || order == Fence::Verdict::unproven) && is_new_to(offer);
+  const bool is_new = (order == Fence::Verdict::admitted || order == Fence::Verdict::unproven) &&
+                      fence_.is_new_to(offer, committed_.bytes);
   // No statement would repair this loss, so both ends report it. One that has held the stream is only out of date.
   const bool has_lost_data = committed_.bytes < offer.acknowledged_bytes && !(seekable_ && offer.seekable);
   if ((is_new || order == Fence::Verdict::unproven) && has_lost_data && own.epoch == 0 && !is_over()) {
@@ -101,29 +96,11 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
     refusal_.emplace(ErrorCode::fenced, fmt::format("this receiver was refused, since {}", kNewReceiver));
     return reject(detached(offer.binding, Detached::Cause::new_peer));
   }
-  const Fence::Verdict verdict = admit_peer(offer.credentials, durable_ ? 0 : ephemeral_epoch_);
+  const Fence::Verdict verdict = admit_peer(offer.credentials, durability_ ? 0 : ephemeral_epoch_);
   if (verdict == Fence::Verdict::unproven) return reject(Detached{offer.binding, Detached::Cause::unproven});
-  if (!durable_) ephemeral_epoch_ = std::max(ephemeral_epoch_, own.peer_epoch);
+  if (!durability_) ephemeral_epoch_ = std::max(ephemeral_epoch_, own.peer_epoch);
   if (const std::optional<Reset> refusal = reset_for(offer.binding, verdict)) return reject(*refusal);
   return verdict == Fence::Verdict::admitted || reject(detached(offer.binding, not_now.cause));
-}
-
-// Without a name, a receiver that other senders have reached in another way is known to be another worker too.
-bool Inbox::is_stranger(const Offer& offer) const {
-  if (offer.receiver_name != receiver_name_) return true;
-  const bool has_another_name = ledger_.peer.dialled != 0 && ledger_.peer.dialled != offer.dialled;
-  return offer.knows_receiver && offer.credentials.peer_identity != fence_.credentials().identity && has_another_name &&
-         receiver_name_ == 0;
-}
-
-// An attempt shows the order, and not whose attempt it is. A name shows that, and so does a cursor of the stream.
-bool Inbox::is_new_to(const Offer& offer) const {
-  const Credentials& own = fence_.credentials();
-  const Credentials& sender = offer.credentials;
-  if (!offer.knows_receiver || sender.peer_identity == own.identity) return false;
-  if (own.accepts_new_peer || sender.accepts_new_peer) return false;
-  const bool continues_stream = committed_.bytes > 0 && committed_.bytes >= offer.acknowledged_bytes;
-  return own.origin.attempt <= sender.peer_origin.attempt || (receiver_name_ == 0 && !continues_stream);
 }
 
 // A sender that repeats its Offer after the Answer was sent cannot hear this end, so that does not end the silence.
@@ -138,7 +115,7 @@ void Inbox::answer() {
   if (const std::optional<Reset> failure = reset_for(binding_)) return session_->send(*failure);
   if (!can_answer()) return send_keepalive();
   answer_.credentials = fence_.credentials();
-  answer_.stamp = lease_.stamp();
+  answer_.stamp = stamp();
   session_->send(answer_);
 }
 
@@ -146,14 +123,7 @@ void Inbox::send_keepalive() {
   session_->send(Status{.binding = binding_,
                         .committed = is_position_confirmed_ ? committed_ : Cursor{},
                         .waiting = WaitReport::of(waiting()),
-                        .stamp = lease_.stamp()});
-}
-
-// An unsaved epoch could be issued again after a crash, and an old Offer that quoted it would then displace its holder.
-// A finished stream is the exception: it cannot report a disk failure, so it answers even if its disk does not.
-uint64_t Inbox::settled_epoch() const {
-  const bool cannot_save = state_ == StreamState::finished && (ledger_.has_failed() || own_disk_wait() >= kStallAfter);
-  return cannot_save ? fence_.credentials().peer_epoch : ledger_.saved().peer_epoch;
+                        .stamp = stamp()});
 }
 
 Detached Inbox::detached(const Binding& binding, Detached::Cause cause) const {

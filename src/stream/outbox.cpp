@@ -20,21 +20,18 @@ Outbox::Outbox(Context& context, StreamFlow& flow, std::string name, const Sende
       flow_(flow),
       urgent_(options.urgent),
       awaits_confirmation_(options.durable && options.awaits_confirmation),
-      queue_(ledger_.resumed.start, digest_function(), {saved(), ledger_.history(), !options.checks_source}),
+      queue_(start(), digest_function(),
+             durability_ ? KnownPrefix(saved(), ledger().history(), !options.checks_source) : KnownPrefix()),
       burst_(context.bursts, flow.burst_part()),
       resumed_at_(queue_.base()),
       checks_source_(options.checks_source),
-      source_version_(durable_ ? checksum_of_version(options.source_version) : 0),
-      acknowledged_(acknowledged_at_opening()),
+      source_version_(durability_ ? checksum_of_version(options.source_version) : 0),
       replayed_(kMaxReplayedEnds),
       request_timer_(context.clock, [this] { on_request_due(); }),
       early_request_timer_(context.clock, [this] { send_request(); }),
       digest_timer_(context.clock, [this] { continue_digest(); }) {
   if (context.outboxes.contains(name_)) refuse("a sender of this name is already open");
-  if (has_another_receiver()) fence_.disregard_holder();
-  if (saved().ended && !ledger_.is_in_doubt) fence_.discharge_holder();
-  if (ledger_.crc_bytes != ledger_.saved().crc_bytes) forget_digests();
-  check_source_before(queue_.base());
+  if (durability_) resume();
   binding_ = flow.add(*this);
   try {
     context.outboxes.emplace(name_, this);
@@ -51,7 +48,7 @@ Outbox::~Outbox() {
   FrameWriter words;
   despite_exceptions([&] {
     const bool is_expected = peer_heard_ || is_over();
-    if (!durable_ && !saved().ended) fail(ErrorCode::aborted, "it was closed before its end");
+    if (!durability_ && !saved().ended) fail(ErrorCode::aborted, "it was closed before its end");
     is_closing_ = true;
     if (state_ == StreamState::failed || (saved().ended && has_answer()) || is_resting()) send_request();
     if (is_expected) words = last_words();
@@ -138,7 +135,8 @@ void Outbox::on_more_queued() {
 
 Cursor Outbox::queued() const {
   Cursor end = queue_.end();
-  if (durable_ && end.digest == 0 && end.bytes > 0) end.issuer = fence_.credentials().incarnation & Cursor::kMaxIssuer;
+  if (durability_ && end.digest == 0 && end.bytes > 0)
+    end.issuer = fence_.credentials().incarnation & Cursor::kMaxIssuer;
   return end;
 }
 
@@ -160,26 +158,48 @@ std::optional<Cursor> Outbox::seek_request() const {
   return seek_request_;
 }
 
-void Outbox::seek(const Cursor& given) {
-  throw_if_failed();
-  if (!seek_request_) refuse("no seek has been requested");
-  const Cursor place = *seek_request_;
-  if (given != place) return crc_bytes_of_request_ > 0 ? fail_before_crc() : diverge(place);
-  require_known_source();
-  if (std::exchange(ledger_.crc_bytes, crc_bytes_of_request_) != crc_bytes_of_request_) {
-    resumed_at_ = {};
-    forget_digests();
+// Only its first receiver admits an ephemeral sender, so the position cannot have gone back or be of other bytes.
+void Outbox::take_ephemeral_position() {
+  const Cursor& held = answer_.held;
+  const bool is_queued = held.messages >= queue_.base().messages && held.messages <= queue_.digested();
+  if (!is_queued || queue_.before(held.messages) != held || is_before(answer_.committed, acknowledged_))
+    return fail(ErrorCode::diverged, "the receiver stands elsewhere than the messages that were sent to it");
+  attachment_ = Attachment::verified;
+  queue_.send_from(held.messages);
+  if (std::exchange(handed_over_, answer_.handed_over) != handed_over_) notify();
+  take_ephemeral_commit();
+  flow_.on_data_ready(*this);
+}
+
+// Nothing is saved or compared, so the commit is acknowledged at once.
+void Outbox::take_ephemeral_commit() {
+  const Cursor& committed = answer_.committed;
+  if (committed != acknowledged_) notify();
+  if (credit_.messages_below == 0 || (committed.ended && !reported_commit_.ended)) request_soon();
+  last_verified_commit_ = acknowledged_ = reported_commit_ = verified_commit_ = committed;
+  queue_.release_before(committed.messages);
+}
+
+void Outbox::follow_commit(const Cursor& committed) {
+  assert(has_answer());
+  if (committed.messages <= answer_.committed.messages) return;
+  if (is_replaying() && obstacle() == Waiting::For::nothing) {
+    note_progress();
+    watch_wait();
   }
-  seek_request_.reset();
-  queue_.reset(place);
-  digested_from_ = place.bytes;
-  queue_.known_prefix().extend_to(resumed_at_, place);
-  replayed_.clear();
-  last_verified_commit_.reset();
-  acknowledged_ = std::min<Cursor>(acknowledged_, place, is_before);
-  handed_over_ = 0;
-  if (is_replaying()) align();  // The receiver may have moved again meanwhile.
-  on_queue_changed();
+  answer_.committed = committed;
+  early_request_timer_.cancel();
+  if (!seek_request_) durability_ ? reconcile() : take_ephemeral_commit();
+}
+
+// An ephemeral stream never resends what the receiving application was handed, so it releases those messages.
+void Outbox::follow_hand_over(uint64_t messages) {
+  if (!(is_verified() || is_replaying()) || messages <= handed_over_) return;
+  handed_over_ = messages;
+  waits_.end_impasse();
+  unread_since_ = context_.clock.awake();
+  if (!durability_) queue_.release_before(messages);
+  notify();
 }
 
 void Outbox::follow_credit(const Credit& credit) {
@@ -205,10 +225,11 @@ void Outbox::on_queue_changed() {
 
 void Outbox::assert_invariants() const {
   assert(queue_.base().messages <= queue_.digested() && queue_.digested() <= queue_.end().messages);
-  assert(!seek_request_ || (durable_ && queue_.base() == queue_.end() && !is_verified()));
+  assert(!seek_request_ || (durability_ && queue_.base() == queue_.end() && !is_verified()));
   assert(has_answer() || (verified_commit_ == Cursor{} && credit_ == Credit{}));
   // Nobody is told of an acknowledgement before it is saved.
-  assert(std::max(acknowledged_.bytes, reported_commit_.bytes) <= std::max(saved().bytes, ledger_.former_bytes()));
+  assert(!durability_ ||
+         std::max(acknowledged_.bytes, reported_commit_.bytes) <= std::max(saved().bytes, ledger().former_bytes()));
 }
 
 void Outbox::report_to_burst() {

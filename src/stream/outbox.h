@@ -43,9 +43,9 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   bool give_up_mutual_wait();
 
   bool urgent() const { return urgent_; }
-  bool is_durable() const { return durable_; }
+  bool is_durable() const { return durability_ != nullptr; }
   /// Whether every other receiver than the one that it has met would refuse it.
-  bool is_tied_to_its_receiver() const { return !durable_ && fence_.credentials().epoch != 0; }
+  bool is_tied_to_its_receiver() const { return !durability_ && fence_.credentials().epoch != 0; }
   const Binding& binding() const { return binding_; }
   bool has_answer() const { return attachment_ != Attachment::offered; }
   void on_new_session();
@@ -95,7 +95,7 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
 
   /// The position that this or an earlier incarnation saved as acknowledged. The queue may not have reached it yet, and
   /// may turn out to hold other bytes.
-  const Cursor& saved() const { return ledger_.saved().cursor; }
+  const Cursor& saved() const { return durability_ ? ledger().saved().cursor : acknowledged_; }
   static bool is_slow_save(const Waiting& waiting) {
     return waiting.what == Waiting::For::disk && waiting.time >= std::chrono::milliseconds(100);
   }
@@ -106,7 +106,7 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   /// Whether the saved peer was reached by the name that this incarnation was opened with.
   bool knows_receiver() const;
   /// State format 1 named no receiver, so the first that is named after it is taken for the same.
-  bool has_another_receiver() const { return ledger_.peer.dialled != 0 && !knows_receiver(); }
+  bool has_another_receiver() const { return ledger().peer.dialled != 0 && !knows_receiver(); }
   /// Whether a receiver has acknowledged the end to this very incarnation.
   bool has_delivered_end() const {
     return acknowledged_.ended && last_verified_commit_ && last_verified_commit_->ended;
@@ -116,6 +116,10 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   void enqueue(Payload message, bool is_end);
   void continue_digest();
   void on_more_queued();
+  void take_ephemeral_position();
+  void take_ephemeral_commit();
+  void follow_commit(const Cursor& committed);
+  void follow_hand_over(uint64_t messages);
   void follow_credit(const Credit& credit);
   void report_to_burst();
   void measure(bool is_busy, Bytes delivered);
@@ -133,11 +137,12 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   /// Returns for how long the receiver has not had what this end sends.
   Duration note_silence(Duration at_receiver);
 
-  // outbox_position.cpp compares the receiver's position with the sender's, and acknowledges.
+  // outbox_position.cpp compares a durable receiver's position with the sender's, and acknowledges.
+  void resume();
   Cursor acknowledged_at_opening() const;
   void forget_digests();
   void fail_before_crc();
-  void take_position(bool is_same_receiver);
+  void take_position();
   void note_reported_loss();
   void doubt_saved_end(const Cursor& committed);
   void align();
@@ -147,9 +152,7 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   void save_verified_commit();
   void check_replay(const Cursor& commit);
   void check_replay_by_own_history();
-  void follow_commit(const Cursor& committed);
   void follow_acknowledgement();
-  void follow_hand_over(uint64_t messages);
   void diverge(const Cursor& place);
 
   // outbox_source.cpp decides whether the application's source is known to hold the bytes before the queue.
@@ -207,8 +210,7 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   Cursor acknowledged_;                         // This covers a queued message only if that very message was committed.
   CommitHistory replayed_;                      // The ends of messages that were let go before they could be verified.
   uint64_t handed_over_ = 0;
-  uint64_t digested_from_ =
-      ledger_.resumed.start.bytes;  // The application has given the digest of the bytes before this one.
+  uint64_t digested_from_ = start().bytes;  // The application has given the digest of the bytes before this one.
   // For the present repair, the application has been asked to seek to the end of what was delivered. The stream cannot
   // go on unless it does.
   bool has_asked_for_proof_ = false;

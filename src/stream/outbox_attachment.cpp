@@ -6,7 +6,7 @@
 
 namespace taketurns {
 
-bool Outbox::knows_receiver() const { return ledger_.peer.dialled == flow_.peer_name(); }
+bool Outbox::knows_receiver() const { return durability_ && ledger().peer.dialled == flow_.peer_name(); }
 
 // One invitation proves nothing, since the session may be with a process that has only just been replaced.
 void Outbox::on_invitation(const Address& from, uint64_t identity) {
@@ -18,7 +18,7 @@ void Outbox::on_invitation(const Address& from, uint64_t identity) {
 
 void Outbox::on_new_session() {
   was_refused_ = has_refused_receiver_ = false;
-  if (!durable_ && attached_at_ && flow_.responder() != responder_) {
+  if (!durability_ && attached_at_ && flow_.responder() != responder_) {
     refusal_.emplace(ErrorCode::peer_restarted,
                      "the receiver is silent, another process answers under its name, and the stream is ephemeral");
   }
@@ -57,10 +57,7 @@ void Outbox::on_frame(const Answer& answer) {
   on_heartbeat({});
   note_progress();
   watch_wait();
-  if (!seekable_ && queue_.base().bytes < answer.crc_bytes && answer.committed.bytes >= ledger_.bytes_ever_saved())
-    return fail_before_crc();
-  const KnownPeer before = std::exchange(ledger_.peer, {answer.credentials.identity, flow_.peer_name()});
-  take_position(before.identity == ledger_.peer.identity);
+  durability_ ? take_position() : take_ephemeral_position();
   on_queue_changed();
   request_soon();
 }
@@ -89,7 +86,7 @@ void Outbox::on_frame(const Status& status) {
     return;
   }
   if (has_answer()) echo_.on_stamp(status.stamp);
-  if (has_answer() && ledger_.wanted().holder.awaits_expiry) save_holder();
+  if (durability_ && has_answer() && ledger().wanted().holder.awaits_expiry) save_holder();
   const Waiting receiver = status.waiting.read();
   if (status.credit.messages_below == 0) {
     if (has_answer()) {
@@ -136,14 +133,14 @@ Duration Outbox::blocked_for() const {
 void Outbox::on_frame(const Detached& detached) {
   using Cause = Detached::Cause;
   if (is_over()) return on_detached_when_over(detached);
-  if (!durable_ && has_answer() && detached.committed) follow_commit({*detached.committed});
+  if (!durability_ && has_answer() && detached.committed) follow_commit({*detached.committed});
   if (detached.committed) doubt_saved_end(*detached.committed);
   receiver_has_left_ |= has_answer() && detached.committed;
   // The receiver has closed after committing everything, or another one has its address by now.
-  if (has_delivered_end() && (!durable_ || detached.cause == Cause::finished || detached.cause == Cause::stranger)) {
+  if (has_delivered_end() && (!durability_ || detached.cause == Cause::finished || detached.cause == Cause::stranger)) {
     mark_finished();
   }
-  if (!durable_ && !is_over() && responder_ != 0 && responder_ != flow_.responder()) {
+  if (!durability_ && !is_over() && responder_ != 0 && responder_ != flow_.responder()) {
     return on_frame(Reset{binding_, static_cast<uint8_t>(ErrorCode::peer_restarted), kEphemeralPeerRestarted});
   }
   if (detached.cause == Cause::new_peer && !flow_.destination().has_others())
@@ -169,7 +166,7 @@ void Outbox::on_frame(const Detached& detached) {
 // sender before its Answer may name the epoch that it has just issued to that very sender.
 bool Outbox::is_superseded_by(const Detached& detached) {
   const bool is_verdict = has_answer() || detached.cause == Detached::Cause::not_now;
-  return fence_.observe_epoch(detached.sender_epoch) && durable_ && is_verdict;
+  return fence_.observe_epoch(detached.sender_epoch) && durability_ && is_verdict;
 }
 
 void Outbox::on_detached_when_over(const Detached& detached) {
@@ -177,7 +174,7 @@ void Outbox::on_detached_when_over(const Detached& detached) {
   const bool is_superseded = is_superseded_by(detached);
   // A durable receiver that has closed or failed may be opened again, and would then wait for the end's confirmation.
   const bool is_gone =
-      (has_answer() || detached.cause == Cause::failed) && (state_ == StreamState::failed || !durable_);
+      (has_answer() || detached.cause == Cause::failed) && (state_ == StreamState::failed || !durability_);
   if (is_superseded || is_gone || detached.cause == Cause::finished || detached.cause == Cause::stranger)
     stop_telling();
   rebind();
@@ -200,13 +197,13 @@ void Outbox::on_frame(const Reset& reset) {
 
 void Outbox::fail_at_new_peer(const Cursor& committed) {
   peer_heard_ = true;
-  if (is_before(committed, ledger_.wanted().cursor)) note_reported_loss();
+  if (durability_ && is_before(committed, ledger().wanted().cursor)) note_reported_loss();
   on_frame(Reset{binding_, static_cast<uint8_t>(ErrorCode::fenced), kNewReceiver});
 }
 
 // The process may end as soon as the stream has failed, so a doubt is saved first.
 void Outbox::fail_as_reported() {
-  if (!reported_failure_ || (ledger_.is_in_doubt && !ledger_.saved().is_in_doubt)) return;
+  if (!reported_failure_ || (durability_ && ledger().is_in_doubt && !ledger().saved().is_in_doubt)) return;
   fail(Reset{binding_, static_cast<uint8_t>(reported_failure_->code()), reported_failure_->what()});
 }
 

@@ -1,4 +1,5 @@
-// The part of Outbox that compares the receiver's position with the sender's own bytes, and acknowledges them.
+// The part of a durable Outbox that compares the receiver's position with the sender's own bytes, and acknowledges
+// them.
 #include <fmt/format.h>
 
 #include <cassert>
@@ -13,17 +14,26 @@ bool falls_short_of(const Cursor& a, const Cursor& b) { return is_before(a, b) &
 
 }  // namespace
 
+void Outbox::resume() {
+  acknowledged_ = acknowledged_at_opening();
+  if (has_another_receiver()) fence_.disregard_holder();
+  if (saved().ended && !ledger().is_in_doubt) fence_.discharge_holder();
+  if (ledger().crc_bytes != ledger().saved().crc_bytes) forget_digests();
+  check_source_before(queue_.base());
+}
+
 Cursor Outbox::acknowledged_at_opening() const {
-  if (ledger_.is_in_doubt || has_another_receiver()) return {};
-  if (!is_before(ledger_.resumed.start, saved())) return saved();
-  return ledger_.history().has(ledger_.resumed.start) || !ledger_.history().last_within(ledger_.resumed.start.messages)
-             ? ledger_.resumed.start
+  if (ledger().is_in_doubt || has_another_receiver()) return {};
+  if (!is_before(ledger().resumed.start, saved())) return saved();
+  return ledger().history().has(ledger().resumed.start) ||
+                 !ledger().history().last_within(ledger().resumed.start.messages)
+             ? ledger().resumed.start
              : Cursor{};
 }
 
 // Digests that continue from different CRCs cannot be compared.
 void Outbox::forget_digests() {
-  ledger_.forget_digests();
+  ledger().forget_digests();
   queue_.known_prefix().forget();
   acknowledged_ = acknowledged_at_attach_ = {};
 }
@@ -37,51 +47,55 @@ void Outbox::fail_before_crc() {
       "the stream began under a release before 0.3, so the sender's bytes cannot be compared with the receiver's. Open "
       "the sender at the receiver's cursor (messages {}, bytes {}, digest {}, ended {})",
       place.messages, place.bytes, place.digest, place.ended);
-  const bool has_delivered = ledger_.wanted().cursor.bytes > ledger_.crc_bytes;
-  if (ledger_.resumed.is_just_migrated && !has_delivered && !has_another_receiver() && has_answer()) {
+  const bool has_delivered = ledger().wanted().cursor.bytes > ledger().crc_bytes;
+  if (ledger().resumed.is_just_migrated && !has_delivered && !has_another_receiver() && has_answer()) {
     failure_after_saving_ += ", which is now its saved one";
     seek_request_.reset();
     acknowledged_ = {};
     attachment_ = Attachment::behind;
-    ledger_.move_to(place, answer_.crc_bytes);
+    ledger().move_to(place, answer_.crc_bytes);
     save(place);
   }
   on_saved();
 }
 
 // Acts on a new Answer.
-void Outbox::take_position(bool is_same_receiver) {
+void Outbox::take_position() {
   const Cursor& committed = answer_.committed;
-  acknowledged_at_attach_ = ledger_.wanted().cursor;
+  if (!seekable_ && queue_.base().bytes < answer_.crc_bytes && committed.bytes >= ledger().bytes_ever_saved())
+    return fail_before_crc();
+  const KnownPeer receiver{answer_.credentials.identity, flow_.peer_name()};
+  const bool is_same_receiver = std::exchange(ledger().peer, receiver).identity == receiver.identity;
+  acknowledged_at_attach_ = ledger().wanted().cursor;
   const bool has_lost_data = falls_short_of(committed, acknowledged_at_attach_);
   if (stands_at(committed, acknowledged_at_attach_)) {
-    ledger_.is_in_doubt = false;
+    ledger().is_in_doubt = false;
   } else if (has_lost_data || acknowledged_at_attach_.ended || !is_same_receiver) {
-    ledger_.is_in_doubt = acknowledged_at_attach_ != Cursor{};
+    ledger().is_in_doubt = acknowledged_at_attach_ != Cursor{};
   }
   save(acknowledged_at_attach_);
   const Cursor shared = answer_.last_acknowledged.value_or(committed);
   const Cursor& own = acknowledged_at_attach_;
   receiver_has_saved_bytes_ = own.bytes == 0 || (shared.bytes == own.bytes && shared.digest == own.digest);
-  if (!receiver_has_saved_bytes_ && shared.bytes == own.bytes && ledger_.crc_bytes == answer_.crc_bytes) {
+  if (!receiver_has_saved_bytes_ && shared.bytes == own.bytes && ledger().crc_bytes == answer_.crc_bytes) {
     last_verified_commit_.reset();
     acknowledged_ = {};  // The receiver has other bytes there, which shows as a failure once the queue has caught up.
   }
   if (has_lost_data) {
     attachment_ = Attachment::behind;
     last_verified_commit_.reset();
-    const bool is_own = ledger_.history().has(committed);
+    const bool is_own = ledger().history().has(committed);
     acknowledged_ = is_own ? std::min(acknowledged_, committed, is_before) : Cursor{};
     notify();
   }
-  if (attachment_ != Attachment::behind || ledger_.saved().is_in_doubt) align();
+  if (attachment_ != Attachment::behind || ledger().saved().is_in_doubt) align();
 }
 
 // A receiving application that resumes before its own last commit does not say what it still has.
 void Outbox::note_reported_loss() {
-  if (!durable_ || ledger_.wanted().cursor == Cursor{}) return;
-  ledger_.is_in_doubt = true;
-  save(ledger_.wanted().cursor);
+  if (!durability_ || ledger().wanted().cursor == Cursor{}) return;
+  ledger().is_in_doubt = true;
+  save(ledger().wanted().cursor);
   if (is_over()) return;
   last_verified_commit_.reset();
   acknowledged_ = {};
@@ -89,10 +103,11 @@ void Outbox::note_reported_loss() {
 
 // A receiver that has not answered may still show that it lacks the end.
 void Outbox::doubt_saved_end(const Cursor& committed) {
-  const bool lacks_it = saved().ended ? !stands_at(committed, saved()) : committed.bytes < ledger_.former_bytes();
-  if (!durable_ || !lacks_it || ledger_.is_in_doubt) return;
-  ledger_.is_in_doubt = true;
-  save(ledger_.wanted().cursor);
+  if (!durability_) return;
+  const bool lacks_it = saved().ended ? !stands_at(committed, saved()) : committed.bytes < ledger().former_bytes();
+  if (!lacks_it || ledger().is_in_doubt) return;
+  ledger().is_in_doubt = true;
+  save(ledger().wanted().cursor);
 }
 
 // Moves the queue to the receiver's position, or asks the application to seek there.
@@ -108,23 +123,23 @@ void Outbox::align() {
                             answer_.committed.bytes, answer_.committed.messages, acknowledged_at_attach_.bytes,
                             acknowledged_at_attach_.messages));
   }
-  if (!can_repair && answer_.committed.bytes < ledger_.former_bytes()) {
+  if (!can_repair && answer_.committed.bytes < ledger().former_bytes()) {
     return fail(ErrorCode::history_lost, fmt::format("the receiver holds {} bytes, but had acknowledged {}",
-                                                     answer_.committed.bytes, ledger_.former_bytes()));
+                                                     answer_.committed.bytes, ledger().former_bytes()));
   }
-  if (seekable_ ? !can_repair && is_before(place, ledger_.resumed.start) : place.messages < queue_.base().messages) {
+  if (seekable_ ? !can_repair && is_before(place, ledger().resumed.start) : place.messages < queue_.base().messages) {
     return fail(ErrorCode::history_lost,
                 fmt::format("the receiver stands at byte {}, but the sender resumes at {}", place.bytes,
-                            std::max(ledger_.resumed.start.bytes, queue_.base().bytes)));
+                            std::max(ledger().resumed.start.bytes, queue_.base().bytes)));
   }
   queue_.known_prefix().extend_to(acknowledged_at_attach_, queue_.base());
   if (seek_request_) return;
   const bool is_queued = place.messages >= queue_.base().messages && place.messages <= queue_.end().messages &&
                          queue_.before(place.messages).bytes == place.bytes &&
                          queue_.before(place.messages).ended == place.ended;
-  const bool is_comparable = ledger_.crc_bytes == answer_.crc_bytes || place == queue_.base();
-  const bool can_check = is_comparable && queue_.known_prefix().end().bytes >= ledger_.former_bytes();
-  if (place.bytes < ledger_.bytes_ever_saved() && !can_check && queue_.known_prefix().holds_back()) {
+  const bool is_comparable = ledger().crc_bytes == answer_.crc_bytes || place == queue_.base();
+  const bool can_check = is_comparable && queue_.known_prefix().end().bytes >= ledger().former_bytes();
+  if (place.bytes < ledger().bytes_ever_saved() && !can_check && queue_.known_prefix().holds_back()) {
     return fail(ErrorCode::history_lost,
                 "the receiver has lost data, and a repair cannot be compared with it, since the stream began before "
                 "release 0.3. To send it again unchecked, remove the sender's state");
@@ -148,15 +163,36 @@ void Outbox::request_seek(const Cursor& place, uint64_t crc_bytes) {
   notify();
 }
 
+void Outbox::seek(const Cursor& given) {
+  throw_if_failed();
+  if (!seek_request_) refuse("no seek has been requested");
+  const Cursor place = *seek_request_;
+  if (given != place) return crc_bytes_of_request_ > 0 ? fail_before_crc() : diverge(place);
+  require_known_source();
+  if (std::exchange(ledger().crc_bytes, crc_bytes_of_request_) != crc_bytes_of_request_) {
+    resumed_at_ = {};
+    forget_digests();
+  }
+  seek_request_.reset();
+  queue_.reset(place);
+  digested_from_ = place.bytes;
+  queue_.known_prefix().extend_to(resumed_at_, place);
+  replayed_.clear();
+  last_verified_commit_.reset();
+  acknowledged_ = std::min<Cursor>(acknowledged_, place, is_before);
+  handed_over_ = 0;
+  if (is_replaying()) align();  // The receiver may have moved again meanwhile.
+  on_queue_changed();
+}
+
 // Verifies the receiver's cursors against the queue's digests as far as those reach, and saves the verified commit.
 void Outbox::reconcile() {
   assert(has_answer());
   queue_.settle_digest(answer_.committed.messages);
   if (!is_verified() && !verify_position()) return;
   const Cursor committed = answer_.committed;
-  // A commit within the verified bytes is valid even if the queue splits them into other messages. An ephemeral stream
-  // is never replayed, so all its commits are valid.
-  bool checked = is_verified() && (committed.messages <= answer_.held.messages || !durable_);
+  // A commit within the verified bytes is valid even if the queue splits them into other messages.
+  bool checked = is_verified() && committed.messages <= answer_.held.messages;
   if (!checked && committed.messages >= queue_.base().messages && committed.messages <= queue_.digested()) {
     const Cursor own = queue_.before(committed.messages);
     checked = own == committed;
@@ -186,7 +222,7 @@ bool Outbox::verify_position() {
   const bool is_reached = queue_.digested() >= place.messages;
   if (!is_reached && (!queue_.end().ended || queue_.is_digesting())) return true;
   if (is_reached && queue_.before(place.messages) == place) {
-    ledger_.crc_bytes = std::max(ledger_.crc_bytes, answer_.crc_bytes);
+    ledger().crc_bytes = std::max(ledger().crc_bytes, answer_.crc_bytes);
     attachment_ = Attachment::verified;
     return true;
   }
@@ -195,23 +231,23 @@ bool Outbox::verify_position() {
 }
 
 void Outbox::save_verified_commit() {
-  const Cursor before = ledger_.wanted().cursor;
+  const Cursor before = ledger().wanted().cursor;
   if (falls_short_of(verified_commit_, before)) return;
-  ledger_.is_in_doubt = false;
-  if (ledger_.source_version != source_version_ && is_verified() && is_source_known())
-    ledger_.source_version = source_version_;
+  ledger().is_in_doubt = false;
+  if (ledger().source_version != source_version_ && is_verified() && is_source_known())
+    ledger().source_version = source_version_;
   if (!falls_short_of(verified_commit_, queue_.known_prefix().end())) has_asked_for_proof_ = false;
   // After a jump past the saved cursor, only the receiver can say that the history is of the same bytes. It may come
   // from a restored state of another run, and would then vouch for what was never delivered.
-  if (!std::exchange(receiver_has_saved_bytes_, true) && digested_from_ > before.bytes) ledger_.remember({});
+  if (!std::exchange(receiver_has_saved_bytes_, true) && digested_from_ > before.bytes) ledger().remember({});
   // Each message can then be checked as soon as it is queued again.
   const auto remember = [&](const Cursor& place) {
-    if (is_before(before, place) && is_before(place, verified_commit_)) ledger_.remember(place);
+    if (is_before(before, place) && is_before(place, verified_commit_)) ledger().remember(place);
   };
   const Ring<Cursor>& replayed = replayed_.places();
   const size_t first = replayed.partition_point([&](const Cursor& place) { return !is_before(before, place); });
   for (size_t index = first; index < replayed.size(); ++index) remember(replayed[index]);
-  const uint64_t end = durable_ ? std::min(verified_commit_.messages, queue_.digested()) : 0;
+  const uint64_t end = std::min(verified_commit_.messages, queue_.digested());
   for (uint64_t message = queue_.base().messages + 1; message < end; ++message) remember(queue_.before(message));
   save(std::max(before, verified_commit_, is_before));
 }
@@ -234,19 +270,7 @@ void Outbox::check_replay(const Cursor& commit) {
 void Outbox::check_replay_by_own_history() {
   if (!receiver_has_saved_bytes_) return;
   const uint64_t messages = std::min({queue_.base().messages, answer_.committed.messages, saved().messages});
-  if (const std::optional<Cursor> place = ledger_.history().last_within(messages)) check_replay(*place);
-}
-
-void Outbox::follow_commit(const Cursor& committed) {
-  assert(has_answer());
-  if (committed.messages <= answer_.committed.messages) return;
-  if (is_replaying() && obstacle() == Waiting::For::nothing) {
-    note_progress();
-    watch_wait();
-  }
-  answer_.committed = committed;
-  early_request_timer_.cancel();
-  if (!seek_request_) reconcile();
+  if (const std::optional<Cursor> place = ledger().history().last_within(messages)) check_replay(*place);
 }
 
 void Outbox::follow_acknowledgement() {
@@ -259,24 +283,14 @@ void Outbox::follow_acknowledgement() {
   if (std::exchange(acknowledged_, place) != place) notify();
 }
 
-// An ephemeral stream never resends what the receiving application was handed, so it releases those messages.
-void Outbox::follow_hand_over(uint64_t messages) {
-  if (!(is_verified() || is_replaying()) || messages <= handed_over_) return;
-  handed_over_ = messages;
-  waits_.end_impasse();
-  unread_since_ = context_.clock.awake();
-  if (!durable_) queue_.release_before(messages);
-  notify();
-}
-
 void Outbox::on_saved() {
   if (reported_failure_) return fail_as_reported();
   if (!failure_after_saving_.empty()) {
-    if (!ledger_.is_writing()) fail_alone(ErrorCode::diverged, failure_after_saving_);
+    if (!ledger().is_writing()) fail_alone(ErrorCode::diverged, failure_after_saving_);
     return;
   }
   if (attachment_ == Attachment::behind) {
-    if (!ledger_.saved().is_in_doubt) return;
+    if (!ledger().saved().is_in_doubt) return;
     align();
     on_queue_changed();
   }
@@ -288,11 +302,11 @@ void Outbox::on_saved() {
     reported_commit_ = saved();  // Commits come faster than they are saved.
   }
   const bool starting = has_answer() && credit_.messages_below == 0;
-  if (starting || (reported_commit_ != before && (durable_ || reported_commit_.ended))) request_soon();
+  if (starting || reported_commit_ != before) request_soon();
 }
 
 void Outbox::diverge(const Cursor& place) {
-  if (has_answer() && !is_verified() && ledger_.crc_bytes > answer_.crc_bytes) return fail_before_crc();
+  if (has_answer() && !is_verified() && ledger().crc_bytes > answer_.crc_bytes) return fail_before_crc();
   fail(ErrorCode::diverged,
        fmt::format("the sender's first {} bytes are not the ones that the stream has carried", place.bytes));
 }

@@ -27,7 +27,7 @@ Duration heartbeat_interval_in(Duration rest) { return rest * 3 / 4; }
 
 // The receiver sends each update only once. If that is lost, a blocked sender must not wait for the next heartbeat.
 void Outbox::request_early_if_blocked() {
-  const bool waits_for_commit = !durable_ && !queue_.has_unsent() && queue_.unreceived() == Bytes() &&
+  const bool waits_for_commit = !durability_ && !queue_.has_unsent() && queue_.unreceived() == Bytes() &&
                                 queue_.end().messages > verified_commit_.messages;
   if (!has_answer() || !(waits_for_commit || waits_for_credit())) return;
   retry_interval_ = std::max(retry_interval_, flow_.reply_time() + 2 * kMaxAckDelay);
@@ -82,7 +82,7 @@ void Outbox::request_soon() {
 
 // The flow's session is with another process than this stream's receiver, which may still run. The flow will go back.
 bool Outbox::is_at_a_standby() const {
-  return !durable_ && attached_at_ && flow_.responder() != responder_ &&
+  return !durability_ && attached_at_ && flow_.responder() != responder_ &&
          flow_.destination().may_lead_to_another(*attached_at_);
 }
 
@@ -169,7 +169,7 @@ void Outbox::prove_source_if_idle() {
     flow_.on_data_ready(*this);
   } else if (waits_.is_flushing() || context_.clock.awake() - last_queued_at_ >= kIdleAfter) {
     has_asked_for_proof_ = true;
-    request_seek(queue_.known_prefix().end(), ledger_.crc_bytes);
+    request_seek(queue_.known_prefix().end(), ledger().crc_bytes);
     rebind();
   }
 }
@@ -179,21 +179,21 @@ Offer Outbox::offer() const {
           .name = name_,
           .safeguard = safeguard_,
           .credentials = fence_.credentials(),
-          .receiver_name = receiver_name_,
-          .dialled = durable_ ? flow_.peer_name() : 0,
-          .knows_receiver = durable_ && knows_receiver(),
-          .acknowledged_bytes = ledger_.bytes_ever_saved(),
+          .receiver_name = fence_.receiver_name(),
+          .dialled = durability_ ? flow_.peer_name() : 0,
+          .knows_receiver = knows_receiver(),
+          .acknowledged_bytes = durability_ ? ledger().bytes_ever_saved() : acknowledged_.bytes,
           .round = offer_round(),
           .age = context_.clock.now() - opened_,
           .seekable = seekable_,
           .source_version = source_version_,
-          .has_saved_itself = has_saved_itself()};
+          .has_saved_itself = durability_ && has_saved_itself()};
 }
 
 Progress Outbox::progress() {
   const uint64_t epoch = fence_.credentials().peer_epoch;
   const bool must_wait = fence_.awaits_expiry() && !answer_.committed.ended && !is_over() && !is_closing_;
-  const bool is_saved = ledger_.saved().peer_epoch == epoch && has_saved_itself();
+  const bool is_saved = !durability_ || (ledger().saved().peer_epoch == epoch && has_saved_itself());
   return {.binding = binding_,
           .receiver_epoch = is_saved && !must_wait ? epoch : 0,
           .acknowledged = reported_commit_,
@@ -207,7 +207,8 @@ Progress Outbox::progress() {
                          : WaitToken{},
           .echo = echo_.take(),
           .awaits_commits = context_.clock.now() < awaits_commits_until_,
-          .source_version = is_verified() && is_source_known() ? source_version_ : Ledger::kUnknownVersion};
+          .source_version =
+              !durability_ || (is_verified() && is_source_known()) ? source_version_ : Ledger::kUnknownVersion};
 }
 
 // What the flow goes on repeating once this stream is closed.
@@ -217,8 +218,8 @@ FrameWriter Outbox::last_words() {
   if (has_lasting_failure()) {
     frames.add(offer());
     frames.add(reset_for(binding_).value());
-  } else if (durable_ && has_delivered_end()) {
-    frames.add(Confirmation{binding_, name_, ledger_.peer.identity, *last_verified_commit_});
+  } else if (durability_ && has_delivered_end()) {
+    frames.add(Confirmation{binding_, name_, ledger().peer.identity, *last_verified_commit_});
   } else if (has_answer() && reported_commit_.ended) {
     frames.add(progress());
   }

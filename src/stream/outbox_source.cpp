@@ -12,21 +12,21 @@ uint64_t Outbox::checksum_of_version(std::string_view version) {
 
 void Outbox::check_source_before(const Cursor& place) {
   has_used_source_ = false;
-  if (durable_ && !checks_source_) source_check_.emplace(*context_.source_checks, place);
+  if (!checks_source_) source_check_.emplace(*context_.source_checks, place);
 }
 
 // An end's record vouches only for bytes that it has had. Another worker's stream may have the same version, and a seek
 // would take over its digest. Bytes from before release 0.3 cannot be shown, so their first version is taken on trust.
 bool Outbox::is_version_on_record() const {
-  const bool has_crc = ledger_.crc_bytes > 0 || answer_.crc_bytes > 0;
+  const bool has_crc = ledger().crc_bytes > 0 || answer_.crc_bytes > 0;
   const auto names_it = [&](uint64_t saved) { return saved == source_version_ || (saved == 0 && has_crc); };
-  return (names_it(ledger_.source_version) && source_check_->bytes() <= ledger_.bytes_ever_saved()) ||
+  return (names_it(ledger().source_version) && source_check_->bytes() <= ledger().bytes_ever_saved()) ||
          (names_it(answer_.source_version) && (!seek_request_ || receiver_has_saved_bytes_ || has_crc));
 }
 
 // The sender may queue until the receiver's record has come.
 std::string_view Outbox::objection_to_version() const {
-  for (const uint64_t saved : {ledger_.source_version, answer_.source_version}) {
+  for (const uint64_t saved : {ledger().source_version, answer_.source_version}) {
     if (saved > Ledger::kUnknownVersion && saved != source_version_)
       return "the stream was sent from another `source_version`";
   }
@@ -40,7 +40,7 @@ bool Outbox::is_source_known() const {
 }
 
 void Outbox::require_known_source() {
-  if (has_used_source_) return;
+  if (!durability_ || has_used_source_) return;
   if (const std::string_view objection = objection_to_version(); !objection.empty()) {
     fail(ErrorCode::diverged, objection);
     throw_if_failed();

@@ -13,7 +13,7 @@ constexpr Duration kMinMutualWait = std::chrono::seconds(10);
 void Outbox::set_flushing(bool flushing) {
   waits_.set_flushing(flushing);
   const Cursor end = queue_.end();
-  if (!flushing || durable_ || is_over() || end.ended || end.messages <= verified_commit_.messages) return;
+  if (!flushing || durability_ || is_over() || end.ended || end.messages <= verified_commit_.messages) return;
   // The receiver may commit the last message alone. Once that is released, its size is unknown.
   const bool is_held = end.messages > queue_.base().messages;
   if (is_held && queue_.bytes_of(end.messages - 1).size() >= Progress::kSmallCommitBytes) return;

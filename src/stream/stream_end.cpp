@@ -15,19 +15,12 @@ constexpr std::string_view kUnproven =
     "set `accepts_new_peer`, if each earlier process is dead";
 static_assert(kUnproven.size() <= Reset::kMaxReason);
 
-Credentials new_incarnation(Context& context, const SavedState& saved, const StreamOptions& options) {
-  Credentials own{.highest_epoch = saved.highest_epoch, .peer_epoch = saved.peer_epoch};
-  context.platform.crypto.randomize(std::as_writable_bytes(std::span(&own.incarnation, 1)));
-  own.incarnation |= 1;
-  own.identity = saved.identity != 0 || !options.durable ? saved.identity : own.incarnation;
-  own.peer_identity = saved.peer.identity;
-  const uint32_t attempt = options.attempt.value_or(0);
-  if (options.durable) own.origin = {context.disk.lock(), context.disk.folder(), saved.openings + 1, attempt};
-  own.accepts_new_peer = options.accepts_new_peer;
-  own.has_unknown_past = saved.peer_epoch == 0 && options.resume_from.value_or(Cursor{}).messages > 0 && attempt == 0 &&
-                         options.attempts_folder.empty();
-  own.peer_attempt = options.peer_attempt.value_or(0);
-  return own;
+Fence open_fence(Context& context, const Durability* durability, const StreamOptions& options, bool is_sender) {
+  uint64_t incarnation = 0;
+  context.platform.crypto.randomize(std::as_writable_bytes(std::span(&incarnation, 1)));
+  Fence fence(incarnation | 1, options, context.clock);
+  if (durability != nullptr) fence.resume(durability->ledger.saved(), context.disk, options, is_sender);
+  return fence;
 }
 
 }  // namespace
@@ -35,24 +28,18 @@ Credentials new_incarnation(Context& context, const SavedState& saved, const Str
 StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& options, std::string_view role)
     : context_(context),
       name_(std::move(name)),
-      durable_(options.durable),
       safeguard_(safeguard_of(options)),
       seekable_(options.seekable),
-      sleeps_when_idle_(options.sleeps_when_idle && !durable_),
-      receiver_name_(extend_crc(0, std::as_bytes(std::span(options.receiver_name)))),
+      sleeps_when_idle_(options.sleeps_when_idle && !options.durable),
       timeout_(timeout_of(options)),
       heartbeat_slack_(std::chrono::milliseconds(options.slow_heartbeat ? 1400
                                                  : sleeps_when_idle_    ? 600
                                                                         : 0)),
-      guard_(!options.attempts_folder.empty() ? std::make_unique<AttemptGuard>(context.disk, name_, role, options)
-                                              : nullptr),
-      ledger_(
-          guard_     ? static_cast<Disk*>(guard_.get())
-          : durable_ ? &context.disk
-                     : nullptr,
-          name_, role, options.resume_from, [this](const std::optional<Error>& error) { on_written(error); }, timeout_),
-      fence_(new_incarnation(context, ledger_.saved(), options), ledger_.saved().holder, context.clock,
-             durable_ && role == "sender"),
+      durability_(options.durable
+                      ? std::make_unique<Durability>(context.disk, name_, role, options,
+                                                     std::bind_front(&StreamEnd::on_written, this), timeout_)
+                      : nullptr),
+      fence_(open_fence(context, durability_.get(), options, role == "sender")),
       peer_role_(role == "sender" ? "receiver" : "sender"),
       watchdog_(context.clock, [this] { watch(); }),
       has_callback_(options.on_change != nullptr),
@@ -76,13 +63,14 @@ std::optional<Reset> StreamEnd::reset_for(const Binding& binding) const {
 }
 
 void StreamEnd::take_attempt(std::function<void()> then) {
-  if (!guard_ || is_over()) return;
-  write_began_ = context_.clock.awake();
-  guard_->take([this, then = std::move(then)](const std::optional<Error>& error, SharedFolders::Attempts attempts) {
-    if (error) return fail(error->code(), error->what());
-    fence_.set_attempts(attempts);
-    then();
-  });
+  if (!awaits_attempt() || is_over()) return;
+  durability_->write_began = context_.clock.awake();
+  durability_->guard->take(
+      [this, then = std::move(then)](const std::optional<Error>& error, SharedFolders::Attempts attempts) {
+        if (error) return fail(error->code(), error->what());
+        fence_.set_attempts(attempts);
+        then();
+      });
 }
 
 void StreamEnd::notify() {
@@ -92,6 +80,12 @@ void StreamEnd::notify() {
 StreamStatus StreamEnd::describe() const {
   if (is_over()) return {name_, state_, peer(), error_};
   return {name_, state_, peer(), error_, stall_cause(), waiting(), peer_waiting_};
+}
+
+PeerDetails StreamEnd::details() const {
+  return {.peer_heard = peer_heard_,
+          .is_telling_peer = telling_until_.has_value(),
+          .crc_bytes = durability_ ? ledger().crc_bytes : 0};
 }
 
 void StreamEnd::mark_finished() {
@@ -112,7 +106,7 @@ void StreamEnd::fail(ErrorCode code, std::string_view cause) {
   // A durable stream does not report these errors to its peer, which treats them as a crash and waits for a restart.
   const bool local = code == ErrorCode::peer_silent || code == ErrorCode::fenced || code == ErrorCode::storage ||
                      code == ErrorCode::system;
-  if (durable_ ? !local : code != ErrorCode::peer_restarted) reason_for_peer_ = cause.substr(0, Reset::kMaxReason);
+  if (durability_ ? !local : code != ErrorCode::peer_restarted) reason_for_peer_ = cause.substr(0, Reset::kMaxReason);
   enter_failure(code, cause);
 }
 
@@ -161,26 +155,26 @@ void StreamEnd::refuse(std::string_view cause) const {
 }
 
 void StreamEnd::save(const Cursor& place, bool finished) {
-  const bool was_writing = ledger_.is_writing();
-  ledger_.save(place, finished, fence_);
+  const bool was_writing = ledger().is_writing();
+  ledger().save(place, finished, fence_);
   time_write(was_writing);
 }
 
 void StreamEnd::save_holder() {
-  const bool was_writing = ledger_.is_writing();
-  ledger_.save_holder(fence_);
+  const bool was_writing = ledger().is_writing();
+  ledger().save_holder(fence_);
   time_write(was_writing);
 }
 
 void StreamEnd::time_write(bool was_writing) {
-  if (was_writing || !ledger_.is_writing()) return;
-  write_began_ = context_.clock.awake();
+  if (was_writing || !ledger().is_writing()) return;
+  durability_->write_began = context_.clock.awake();
   watch_wait();
 }
 
 void StreamEnd::on_written(const std::optional<Error>& error) {
   if (error) return fail(error->code(), error->what());
-  write_began_ = context_.clock.awake();  // This times the next write, if one was queued.
+  durability_->write_began = context_.clock.awake();  // This times the next write, if one was queued.
   if (state_ != StreamState::failed) on_saved();
   notify();
 }

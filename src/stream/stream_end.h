@@ -1,9 +1,8 @@
 #pragma once
 
 #include "context/context.h"
-#include "durable/attempt_guard.h"
 #include "durable/digest.h"
-#include "durable/ledger.h"
+#include "durable/durability.h"
 #include "stream/liveness.h"
 #include "stream/stream_options.h"
 
@@ -59,9 +58,7 @@ class StreamEnd : private SessionWatch::Member {
 
   StreamStatus describe() const;
   /// It lacks the fields that only one end has.
-  PeerDetails details() const {
-    return {.peer_heard = peer_heard_, .is_telling_peer = telling_until_.has_value(), .crc_bytes = ledger_.crc_bytes};
-  }
+  PeerDetails details() const;
   Waiting waiting() const;
   const Waiting& peer_waiting() const { return peer_waiting_; }
   Duration own_disk_wait() const;
@@ -69,17 +66,20 @@ class StreamEnd : private SessionWatch::Member {
   Time end_of_reported_wait() const { return context_.clock.awake() + kHeartbeat * 5 / 2 + heartbeat_slack_; }
   /// Call this last in a constructor, since it ends the earlier attempts. Until `then`, the end deals with no peer.
   void take_attempt(std::function<void()> then);
-  bool awaits_attempt() const { return guard_ && guard_->is_taking(); }
+  bool awaits_attempt() const { return durability_ && durability_->awaits_attempt(); }
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
   /// Only then can this end's successors prove by their state that they follow it.
   bool has_saved_itself() const {
-    return ledger_.saved().issuer == (fence_.credentials().incarnation & Cursor::kMaxIssuer);
+    return !durability_ || ledger().saved().issuer == (fence_.credentials().incarnation & Cursor::kMaxIssuer);
   }
+  bool is_saving() const { return durability_ && ledger().is_writing(); }
+  /// Where this incarnation began.
+  Cursor start() const { return durability_ ? ledger().resumed.start : Cursor{}; }
   Duration silence() const { return is_asleep() ? Duration{} : liveness_.silence(); }
   bool may_sleep() const { return sleeps_when_idle_ && state_ == StreamState::flowing; }
   /// Call it just before a sleep ends.
   void wake();
-  Digest digest_function() const { return {durable_ ? &context_.platform.crypto : nullptr}; }
+  Digest digest_function() const { return {durability_ ? &context_.platform.crypto : nullptr}; }
   /// Whether a failed stream's peer should still be told once the stream is closed.
   bool has_lasting_failure() const { return reason_for_peer_ && error_->code() != ErrorCode::peer_silent; }
   /// The Reset that the peer should get, if it should get one.
@@ -119,21 +119,20 @@ class StreamEnd : private SessionWatch::Member {
   void fail_as_superseded();
   void throw_if_failed() const;
   [[noreturn]] void refuse(std::string_view cause) const;
+  /// These three are only for a durable stream.
+  Ledger& ledger() const { return durability_->ledger; }
   /// Saves the cursor together with the fence's epochs, and the rest of a SavedState.
   void save(const Cursor& place, bool finished = false);
   void save_holder();
 
   Context& context_;
   const std::string name_;
-  const bool durable_;
   const Safeguard safeguard_;
   const bool seekable_;
   const bool sleeps_when_idle_;
-  const uint64_t receiver_name_;  // See Offer.
   const Duration timeout_;
-  const Duration heartbeat_slack_;             // How much further apart than usual an idle stream's heartbeats are.
-  const std::unique_ptr<AttemptGuard> guard_;  // This is null without an `attempts_folder`.
-  Ledger ledger_;
+  const Duration heartbeat_slack_;                // How much further apart than usual an idle stream's heartbeats are.
+  const std::unique_ptr<Durability> durability_;  // This is null if the stream is ephemeral.
   Fence fence_;
   Liveness liveness_{context_.clock};
   bool peer_heard_ = false;
@@ -159,12 +158,11 @@ class StreamEnd : private SessionWatch::Member {
   std::string describe_silence() const;
 
   const std::string_view peer_role_;
-  const bool had_ended_ = ledger_.saved().cursor.ended;  // At the opening.
+  const bool had_ended_ = durability_ && ledger().saved().cursor.ended;  // At the opening.
   std::optional<Error> error_;
   std::optional<std::string> reason_for_peer_;
   Time last_progress_;
   std::optional<Time> held_back_since_;
-  Time write_began_;
   Duration reported_disk_wait_{};
   Waiting peer_waiting_;
   Time peer_waiting_heard_;

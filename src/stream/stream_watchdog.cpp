@@ -32,7 +32,7 @@ std::string_view cause_of(Impasse::Kind kind) {
 
 Waiting StreamEnd::waiting() const {
   if (is_over()) return {};
-  if (ledger_.is_writing() || reported_disk_wait_ > Duration{}) return {Waiting::For::disk, own_disk_wait()};
+  if (is_saving() || reported_disk_wait_ > Duration{}) return {Waiting::For::disk, own_disk_wait()};
   const Waiting::For what = obstacle();
   return {what, what == Waiting::For::nothing ? Duration{} : context_.clock.awake() - last_progress_};
 }
@@ -108,8 +108,8 @@ void StreamEnd::on_session_changed() {
 }
 
 Duration StreamEnd::own_disk_wait() const {
-  const bool is_waiting = ledger_.is_writing() || awaits_attempt();
-  return std::max(reported_disk_wait_, is_waiting ? context_.disk.stuck_for(write_began_) : Duration{});
+  const bool is_waiting = is_saving() || awaits_attempt();
+  return std::max(reported_disk_wait_, is_waiting ? context_.disk.stuck_for(durability_->write_began) : Duration{});
 }
 
 // A peer that times out on its disk stops reporting, so a wait that had become a stall is assumed to continue.
@@ -153,7 +153,7 @@ void StreamEnd::watch() {
     sleep = std::min(timeout_ - silent, liveness_.rest_length());
   }
   watchdog_.set(context_.clock.now() + sleep);
-  if (obstructed || ledger_.is_writing() || impasse().time > Duration{}) watch_wait();
+  if (obstructed || is_saving() || impasse().time > Duration{}) watch_wait();
 }
 
 void StreamEnd::fail_at_timeout() {
