@@ -208,6 +208,8 @@ struct ReceiverOptions : StreamOptions {
   bool checks_position = false;
 };
 
+class StreamPlumbing;
+
 /// Destroying an unfinished durable stream is like a crash, so it can be opened again. An ephemeral one is aborted.
 /// Calls that would change a failed stream throw its error.
 class Stream {
@@ -222,15 +224,13 @@ class Stream {
   virtual Cursor acknowledged() const = 0;
   /// Fails the stream at both ends with Error(aborted). The peer sees the first 200 bytes of `reason`.
   virtual void abort(std::string_view reason) = 0;
-  /// For an application that reads or saves the stream's data itself: says for how long its disk has not answered,
-  /// which is zero once it has. Both ends then stall and fail as they would for the state folder.
-  virtual void report_disk_wait(Duration /*time*/) {}
-  /// For an application that knows by other means that the peer is on its way: the silence so far does not count toward
-  /// the timeout.
-  virtual void restart_timeout() {}
   /// Call this around each wait in which a thread blocks on the stream. If applications then wait for each other, the
   /// stream shows as stalled.
   virtual void set_blocked(bool /*blocked*/) {}
+
+ private:
+  friend class StreamPlumbing;
+  virtual StreamPlumbing* plumbing() { return nullptr; }
 };
 
 class SendStream : public Stream {
@@ -252,8 +252,6 @@ class SendStream : public Stream {
   virtual Cursor queued() const = 0;
   /// How many messages the receiving application is known to have been handed, whether or not it has committed them.
   virtual uint64_t handed_over() const { return acknowledged().messages; }
-  /// How many messages the stream has let go of.
-  virtual uint64_t released() const { return handed_over(); }
   /// How much of the queued payload has yet to reach the receiving host.
   virtual Bytes unreceived() const { return {}; }
 
@@ -264,12 +262,6 @@ class SendStream : public Stream {
   /// Says whether the application is waiting for an acknowledgement, and queues nothing meanwhile. If none can come
   /// until it has repeated more old messages, the stream then fails at its timeout, and does not just show as stalled.
   virtual void set_flushing(bool /*flushing*/) {}
-  /// Says that the application waits for handed_over() to grow before it queues more. Returns for how long the
-  /// receiving application has taken nothing, or zero if a disk or the network is to blame. `has_grown` says that its
-  /// limit has been raised for such a wait already, so that a deadlock fails the stream.
-  virtual Duration note_full_queue(bool /*has_grown*/) { return {}; }
-  /// Where Transport::invite() for this stream comes from, if another endpoint answers at the address that it dials.
-  virtual std::optional<Address> misdirection() const { return std::nullopt; }
 
   /// On a seekable stream: where the receiver stands, if that is outside what was queued. The queue has then been
   /// dropped, and send() and finish() throw Error(invalid_argument) until seek() is called. During a long repair it may
@@ -297,12 +289,8 @@ class ReceiveStream : public Stream {
   /// Declares everything up to `end`, the end of a received message, delivered. The commit is saved and then reported
   /// to the sender, and is complete once acknowledged() reaches it.
   virtual void commit(const Cursor& end) = 0;
-  /// Reports the commits so far at once, as ReceiverOptions::prompt_commits does for all.
-  virtual void hurry_commits() {}
   /// The last commit that is safe on this end's disk. On opening, the place where the stream resumes.
   virtual Cursor committed() const = 0;
-  /// Whether the sender's packets still arrive, but say that it does not hear this end.
-  virtual bool sender_is_deaf() const { return false; }
   /// See ReceiverOptions::checks_position.
   virtual void confirm_position() {}
 };

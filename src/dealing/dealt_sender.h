@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/relocation.h"
+#include "base/stream_plumbing.h"
 #include "dealing/agreement.h"
 #include "dealing/dealer.h"
 #include "dealing/on_shard.h"
@@ -23,7 +24,6 @@ class DealtSender final : public SendStream, public Relocatable {
   void set_split(FlowSplit split) override;
   bool relocate(const Relocation& relocation) override;
   Cursor queued() const override { return is_dealing() ? Cursor{*first_dealt_ + dealt_} : translate(first_->queued()); }
-  std::optional<Address> misdirection() const override { return first_->misdirection(); }
   std::optional<Cursor> seek_request() const override { return std::nullopt; }
   void seek(const Cursor& place) override { first_->seek(place); }
   void finish() override { throw Error(ErrorCode::invalid_argument, "a dealt stream has no end"); }
@@ -57,6 +57,7 @@ class DealtSender final : public SendStream, public Relocatable {
   /// What an empty message on the first stream has shown since a stripe stalled.
   enum class HomePath : uint8_t { untested, in_test, works };
 
+  StreamPlumbing* plumbing() override { return &StreamPlumbing::of(*first_); }
   bool is_dealing() const { return first_dealt_.has_value(); }
   Cursor translate(const Cursor& first) const { return recall_ ? recall_->translate(first) : first; }
   void on_first_change();

@@ -48,7 +48,7 @@ void ApplicationTransport::change_in_slices(const Work& slice) {
 }
 
 template <typename Kind>
-class ApplicationTransport::End : public Kind {
+class ApplicationTransport::End : public Kind, private StreamPlumbing {
  public:
   End(ApplicationTransport& transport, std::unique_ptr<Kind> stream, std::shared_ptr<Delivery> on_change)
       : transport_(transport), on_change_(std::move(on_change)), stream_(std::move(stream)) {}
@@ -72,10 +72,6 @@ class ApplicationTransport::End : public Kind {
     transport_.change([&] { stream_->abort(reason); });
     transport_.release_owners();  // This may destroy the stream.
   }
-  void report_disk_wait(Duration time) override {
-    transport_.change([&] { stream_->report_disk_wait(time); });
-  }
-  void restart_timeout() override { stream()->restart_timeout(); }
   void set_blocked(bool blocked) override { stream()->set_blocked(blocked); }
 
  protected:
@@ -85,6 +81,15 @@ class ApplicationTransport::End : public Kind {
   ApplicationTransport& transport_;
   const std::shared_ptr<Delivery> on_change_;
   std::unique_ptr<Kind> stream_;
+
+ private:
+  StreamPlumbing* plumbing() override { return this; }
+  void report_disk_wait(Duration time) override {
+    transport_.change([&] { of(*stream_).report_disk_wait(time); });
+  }
+  void restart_timeout() override {
+    transport_.change([&] { of(*stream_).restart_timeout(); });
+  }
 };
 
 class ApplicationTransport::SendEnd final : public End<SendStream> {
@@ -117,7 +122,6 @@ class ApplicationTransport::SendEnd final : public End<SendStream> {
   }
   Cursor queued() const override { return stream()->queued(); }
   uint64_t handed_over() const override { return stream()->handed_over(); }
-  uint64_t released() const override { return stream()->released(); }
   Bytes unreceived() const override { return stream()->unreceived(); }
   void set_flushing(bool flushing) override {
     transport_.change([&] { stream_->set_flushing(flushing); });
@@ -125,8 +129,6 @@ class ApplicationTransport::SendEnd final : public End<SendStream> {
   void set_split(FlowSplit split) override {
     transport_.change([&] { stream_->set_split(split); });
   }
-  Duration note_full_queue(bool has_grown) override { return stream()->note_full_queue(has_grown); }
-  std::optional<Address> misdirection() const override { return stream()->misdirection(); }
   std::optional<Cursor> seek_request() const override { return stream()->seek_request(); }
   void seek(const Cursor& place) override {
     transport_.change([&] { calls_.seek(place); });
@@ -187,12 +189,8 @@ class ApplicationTransport::ReceiveEnd final : public End<ReceiveStream> {
   void commit(const Cursor& end) override {
     transport_.change([&] { stream_->commit(end); });
   }
-  void hurry_commits() override {
-    transport_.change([&] { stream_->hurry_commits(); });
-  }
   Cursor committed() const override { return stream()->committed(); }
   Bytes arrived() const override { return stream()->arrived(); }
-  bool sender_is_deaf() const override { return stream()->sender_is_deaf(); }
   void confirm_position() override {
     transport_.change([&] { stream_->confirm_position(); });
   }

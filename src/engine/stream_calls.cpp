@@ -1,5 +1,7 @@
 #include "engine/stream_calls.h"
 
+#include "stream/outbox.h"
+
 namespace taketurns {
 namespace {
 
@@ -48,6 +50,7 @@ bool has_reached(const Stream& stream, const Cursor& place) {
 
 SendCalls::SendCalls(SendStream& stream, Bytes queue_limit, Bytes grown_limit, std::optional<Bytes> uncommitted_limit)
     : stream_(stream),
+      outbox_(dynamic_cast<Outbox&>(stream)),
       queue_limit_(queue_limit),
       grown_limit_(grown_limit),
       uncommitted_limit_(std::max(uncommitted_limit.value_or(default_uncommitted_limit(queue_limit)), Bytes())),
@@ -57,7 +60,7 @@ void SendCalls::follow_stream() {
   const auto count_from = [this](uint64_t message) {
     return last_queued_.messages - std::min(message, last_queued_.messages);
   };
-  const uint64_t kept = count_from(stream_.released());
+  const uint64_t kept = count_from(outbox_.released());
   for (const uint64_t unread = count_from(stream_.handed_over()); costs_.size() > unread;) {
     if (costs_.size() <= kept) {
       uncommitted_.push_back(costs_.front());
@@ -74,12 +77,12 @@ bool SendCalls::is_ready_for(Bytes size) {
   follow_stream();
   if (stream_.seek_request()) return true;
   if (awaits_commit()) {
-    stream_.note_full_queue(false);
+    outbox_.note_full_queue(false);
     return false;
   }
   const Bytes needed = total_cost_ + cost_of(size);
   if (costs_.empty() || needed <= queue_limit_) return true;
-  if (stream_.note_full_queue(has_grown_) >= kGrowAfter && queue_limit_ < grown_limit_) {
+  if (outbox_.note_full_queue(has_grown_) >= kGrowAfter && queue_limit_ < grown_limit_) {
     queue_limit_ = grown_limit_;
     has_grown_ = true;
   }

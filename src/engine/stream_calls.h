@@ -7,6 +7,8 @@
 
 namespace taketurns {
 
+class Outbox;
+
 /// Each call throws the error of a failed stream, unless the condition that it asks about was met first.
 class SendCalls {
  public:
@@ -50,6 +52,7 @@ class SendCalls {
   static Bytes owned_size(const Payload& message) { return Bytes(message.owner ? message.bytes.size() : 0); }
 
   SendStream& stream_;
+  Outbox& outbox_;  // The same stream.
   Bytes queue_limit_;
   Bytes grown_limit_;
   Bytes uncommitted_limit_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/stream_plumbing.h"
 #include "durable/digest.h"
 
 namespace taketurns::collective {
@@ -207,7 +208,8 @@ void Channels::remind(int peer) {
 
 void Channels::redirect(int peer, Link& link) {
   Directory& directory = roster_.directory;
-  if (const std::optional<Address> found = link.sender->misdirection()) directory.divert(peer, *found);
+  if (const std::optional<Address> found = StreamPlumbing::of(*link.sender).misdirection())
+    directory.divert(peer, *found);
   if (directory.is_named(peer)) directory.review(peer, roster_.transport.is_unanswered(link.dialled));
   const Address address = directory.dialled(peer).value();
   if (address == link.dialled) return;
@@ -246,7 +248,7 @@ void Channels::commit(int peer, bool is_awaited) {
   Link& link = links_[peer];
   if (link.uncommitted && if_working(link.receiver)) {
     link.receiver->commit(*link.uncommitted);
-    if (is_awaited) link.receiver->hurry_commits();
+    if (is_awaited) StreamPlumbing::of(*link.receiver).hurry_commits();
   }
   link.uncommitted.reset();
 }

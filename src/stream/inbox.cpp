@@ -167,7 +167,6 @@ void Inbox::on_progress(const Progress& progress) {
   impasse_ = progress.impasse;
   sender_awaits_commits_ = progress.awaits_commits;
   fence_.adopt_epoch(progress.receiver_epoch);
-  deaf_until_ = progress.hears_receiver ? Time() : context_.clock.now() + kStallAfter;
   const bool is_heard = progress.hears_receiver && has_message() == reassembly_.has_message();
   is_heard ? on_heartbeat(progress.waiting.read()) : on_deaf_heartbeat(progress.waiting.read());
   follow_rest(progress);

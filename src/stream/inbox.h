@@ -21,9 +21,7 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   PeerDetails peer_details() const override;
   Cursor acknowledged() const override { return state_ == StreamState::finished ? committed_ : acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
-  bool sender_is_deaf() const override { return context_.clock.now() < deaf_until_; }
   void report_disk_wait(Duration time) override;
-  void restart_timeout() override { liveness_.excuse_silence(); }
   void post(std::span<std::byte> buffer) override;
   void withdraw() override { reassembly_.withdraw(); }
   bool relocate(const Relocation& relocation) override { return reassembly_.relocate(relocation); }
@@ -61,6 +59,7 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   std::optional<Status> take_status();
 
  private:
+  StreamPlumbing* plumbing() override { return this; }
   std::optional<Address> peer() const override;
   void on_failed() override;
   void on_saved() override;
@@ -108,7 +107,6 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   bool sender_awaits_commits_ = false;
   bool sender_seeks_ = false;  // Such a sender repeats no message that this end has.
   uint64_t& ephemeral_epoch_;
-  Time deaf_until_{};
   bool is_position_confirmed_;
   uint64_t sender_acknowledged_ = 0;
   Time last_arrival_;  // Of anything from the attached sender. It is measured by Clock::awake().

@@ -23,7 +23,6 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   Cursor acknowledged() const override { return acknowledged_; }
   void abort(std::string_view reason) override { fail(ErrorCode::aborted, reason); }
   void report_disk_wait(Duration time) override;
-  void restart_timeout() override { liveness_.excuse_silence(); }
   void set_blocked(bool blocked) override { waits_.set_blocked(blocked); }
   void send(Payload message) override { enqueue(std::move(message), false); }
   void set_split(FlowSplit split) override;
@@ -31,14 +30,18 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   bool relocate(const Relocation& relocation) override { return queue_.relocate(relocation), false; }
   Cursor queued() const override;
   uint64_t handed_over() const override;
-  uint64_t released() const override { return queue_.base().messages; }
   Bytes unreceived() const override { return queue_.unreceived(); }
   void set_flushing(bool flushing) override;
-  Duration note_full_queue(bool has_grown) override;
   std::optional<Address> misdirection() const override { return misdirection_; }
   std::optional<Cursor> seek_request() const override;
   void seek(const Cursor& given) override;
 
+  /// How many messages the stream has let go of.
+  uint64_t released() const { return queue_.base().messages; }
+  /// Says that the application waits for handed_over() to grow before it queues more. Returns for how long the
+  /// receiving application has taken nothing, or zero if a disk or the network is to blame. `has_grown` says that its
+  /// limit has been raised for such a wait already, so that a deadlock fails the stream.
+  Duration note_full_queue(bool has_grown);
   /// Returns whether the applications have waited for each other for too long, and then times that wait afresh.
   bool give_up_mutual_wait();
 
@@ -83,6 +86,7 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
     verified,  ///< The queue continues the receiver's bytes, so data may be sent.
   };
 
+  StreamPlumbing* plumbing() override { return this; }
   std::optional<Address> peer() const override;
   std::string describe_peer() const override;
   void on_failed() override;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/stream_plumbing.h"
 #include "context/context.h"
 #include "durable/digest.h"
 #include "durable/durability.h"
@@ -16,7 +17,7 @@ inline constexpr std::string_view kNewReceiver =
     "is dead and no other worker opens a stream of this name";
 
 /// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
-class StreamEnd : private SessionWatch::Member {
+class StreamEnd : public StreamPlumbing, private SessionWatch::Member {
  public:
   static constexpr Duration kHeartbeat = std::chrono::milliseconds(200);
   static constexpr Duration kStallAfter = std::chrono::milliseconds(800);
@@ -31,6 +32,7 @@ class StreamEnd : private SessionWatch::Member {
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
   /// Fails the stream because its endpoint has stopped. This works even if no memory can be allocated.
   void fail_with_endpoint(const Error& cause) noexcept;
+  void restart_timeout() override { liveness_.excuse_silence(); }
   /// Whether it expects no heartbeat, and so knows no silence.
   virtual bool is_asleep() const = 0;
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/despite_exceptions.h"
+#include "base/stream_plumbing.h"
 #include "transfer/name.h"
 #include "transfer/optional_calls.h"
 
@@ -151,7 +152,7 @@ void TransferEnd::hear(const Statement& other) {
   if (stream.state() != StreamState::opening && stream.state() != StreamState::stalled) return;
   const Answer answer = other.answer.run == run_ ? other.answer : Answer{};
   const Answer own_answer = finished_.answer_for(other);
-  if (answer.is_progress() || finished_.helps(other)) stream.restart_timeout();
+  if (answer.is_progress() || finished_.helps(other)) StreamPlumbing::of(stream).restart_timeout();
   if (answer.kind == Answer::Kind::intact) owner_.on_peers_file({owner_.file_size(), answer.digest});
   if (answer.kind == Answer::Kind::unknown && own_answer.kind == Answer::Kind::unknown) owner_.on_peer_gone();
 }
@@ -187,7 +188,7 @@ void TransferEnd::abort(const Error& error) {
 }
 
 void TransferEnd::tick(const DiskWatchdog& watchdog) {
-  owner_.stream().report_disk_wait(watchdog.longest_wait());
+  StreamPlumbing::of(owner_.stream()).report_disk_wait(watchdog.longest_wait());
   std::ranges::for_each(take_warnings_about_calls(), options_.on_warning);
   look_for_peer();
   const Duration interval = other_ ? kIntroductionInterval : DiskWatchdog::kInterval;

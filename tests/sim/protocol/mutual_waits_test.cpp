@@ -1,6 +1,7 @@
 // Applications that wait for each other go on, or stall with what they wait for.
 #include "engine/stream_calls.h"
 #include "protocol/two_machines.h"
+#include "stream/outbox.h"
 
 namespace taketurns {
 namespace {
@@ -130,7 +131,7 @@ TEST_F(WorkerRing, InWhichAllAreBlockedStallsAndFailsOnlyAtTheGrownLimit) {
   EXPECT_EQ(count(StreamState::stalled), 3);
   bed.run_for(4s);
   EXPECT_EQ(count(StreamState::stalled), 3);
-  for (SendStream* sender : senders) sender->note_full_queue(true);
+  for (SendStream* sender : senders) dynamic_cast<Outbox*>(sender)->note_full_queue(true);
   bed.run_for(1s);
   ASSERT_EQ(count(StreamState::failed), 3);
   EXPECT_THAT(senders[0]->status().error->what(), testing::HasSubstr("none of them receives"));

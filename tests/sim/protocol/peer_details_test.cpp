@@ -1,5 +1,6 @@
 // What `send` and `recv` learn of their peer.
 #include "protocol/delivered_stream.h"
+#include "stream/outbox.h"
 
 namespace taketurns {
 namespace {
@@ -38,7 +39,7 @@ TEST_F(DetailsOfAPeer, FailedSenderCountsOnlyWhatWasHandedOver) {
   send_all(*sender);
   sender->abort("on purpose");
   EXPECT_EQ(sender->handed_over(), messages.size());
-  EXPECT_EQ(sender->released(), 2 * messages.size());
+  EXPECT_EQ(dynamic_cast<Outbox&>(*sender).released(), 2 * messages.size());
 }
 
 TEST_F(DetailsOfAPeer, FailedEndSaysWhenItsPeerHasBeenTold) {

@@ -1,3 +1,4 @@
+#include "base/stream_plumbing.h"
 #include "protocol/delivered_stream.h"
 #include "wire/packet.h"
 
@@ -173,7 +174,7 @@ TEST_F(Restart, OfTheTimeoutPutsOffOnlyTheFailure) {
   cut_both_ways();
   for (int step = 0; step < 50; ++step) {
     bed.run_for(100ms);
-    sender->restart_timeout();
+    StreamPlumbing::of(*sender).restart_timeout();
   }
   EXPECT_EQ(sender->state(), StreamState::stalled);
   EXPECT_NEAR(to_seconds(bed.run_until([&] { return failure_of(*sender) == ErrorCode::peer_silent; })), 2, 0.01);

@@ -1,4 +1,5 @@
 // Waits for a disk or an application: each gets through, or shows a stall and then fails with its cause.
+#include "base/stream_plumbing.h"
 #include "durable/cursor_file.h"
 #include "protocol/two_machines.h"
 #include "support/known_fault.h"
@@ -115,10 +116,10 @@ TEST_F(Waits, InTheQueueOfADiskThatWorksOutlastTheTimeout) {
 
 TEST_F(Waits, ForTheApplicationsOwnDiskCountLikewise) {
   deliver_steps();
-  sink->stream->report_disk_wait(1s);
+  StreamPlumbing::of(*sink->stream).report_disk_wait(1s);
   bed.run_for(300ms);
   EXPECT_EQ(sender->state(), StreamState::stalled);
-  sink->stream->report_disk_wait({});
+  StreamPlumbing::of(*sink->stream).report_disk_wait({});
   bed.run_for(300ms);
   EXPECT_EQ(sender->state(), StreamState::flowing);
 }
