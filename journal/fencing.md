@@ -110,6 +110,20 @@ Ages remain in one place. An ephemeral receiver ignores a sender that seems olde
 After these fixes, 268,000 fresh seeds of the fault search gave no wrong answer, and two needless timeouts. In one, an ephemeral sender was opened 5 µs after a predecessor that lived on, so it seemed the older and was ignored.
 In the other, no Hello was answered while one path stayed dead. That has nothing to do with fencing, and we did not trace it further.
 
+## Durability is off the training path
+
+Each ephemeral stream had a ledger with no disk and a lease that always held, so a collective's commit went through the code for restarts. Now only a durable end owns a `Durability`, and an ephemeral sender takes a commit in one step.
+The `Fence` stays in both, since ephemeral streams need its epochs.
+
+| | Before | After |
+| --- | --- | --- |
+| Bytes of an `Inbox` and an `Outbox` | 2,456 and 3,224 | 1,704 and 2,528 |
+| Instructions of the simulated test of small commits | 23.40 million | 23.33 million |
+| Lines | | About 100 more, where we had hoped for 100 fewer |
+
+So the gain is in memory and in what a fix for restarts can touch, and not in speed. To check it, we compared the fault search's traces, packet by packet, and 3,000 seeds are the same.
+The first version differed in one of 1,000. A receiver that let a sender go told it the epoch of its rival a round trip sooner, so that two new senders might have replaced each other for ever. No test had failed for that.
+
 ## Costs
 
 | Case | Release 0.5 | Now |
