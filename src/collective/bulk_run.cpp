@@ -15,8 +15,14 @@ constexpr size_t kMaxCachedChunks = 2;
 
 }  // namespace
 
-BulkRun::BulkRun(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology)
-    : steps_(plan.steps), kernel_(kernel), progress_(steps_.size()), unfinished_(steps_.size()), budget_(plan.budget) {
+BulkRun::BulkRun(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology, SendTimer* timer)
+    : steps_(plan.steps),
+      kernel_(kernel),
+      topology_(topology),
+      timer_(timer),
+      progress_(steps_.size()),
+      unfinished_(steps_.size()),
+      budget_(plan.budget) {
   size_t own_copies = 0;
   for (int number = 0; number < std::ssize(steps_); ++number) {
     const BulkStep& step = steps_[number];
@@ -40,11 +46,11 @@ BulkRun::BulkRun(const BulkPlan& plan, ReduceKernel kernel, const Topology& topo
     }
   }
   bypasses_cache_ = own_copies > kMaxCachedChunks;
-  divide_bid(plan, topology);
+  divide_bid(plan);
 }
 
 // A flow's part is that of the bytes that are in flight. Under a budget, only some flows are at a time.
-void BulkRun::divide_bid(const BulkPlan& plan, const Topology& topology) {
+void BulkRun::divide_bid(const BulkPlan& plan) {
   struct Load {
     double first_chunk;
     double bytes = 0;
@@ -52,7 +58,7 @@ void BulkRun::divide_bid(const BulkPlan& plan, const Topology& topology) {
   std::map<int, Load> loads;
   double total = 0;
   for (const BulkStep& step : steps_) {
-    if (step.kind != BulkStep::Kind::send || !topology.is_remote(step.peer)) continue;
+    if (step.kind != BulkStep::Kind::send || !topology_.is_remote(step.peer)) continue;
     const auto size = static_cast<double>(step.size);
     loads.try_emplace(step.peer, Load{size}).first->second.bytes += size;
     total += size;

@@ -4,15 +4,14 @@
 #include <deque>
 #include <map>
 
-#include "plan/bulk_plan.h"
-#include "plan/topology.h"
+#include "collective/rate_book.h"
 
 namespace taketurns::collective {
 
-/// A BulkRunner drives it. The plan must outlive it.
+/// A BulkRunner drives it. The plan and the topology must outlive it, and so must the timer, which may be null.
 class BulkRun {
  public:
-  BulkRun(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology);
+  BulkRun(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology, SendTimer* timer);
   BulkRun(const BulkRun&) = delete;
 
   /// Whether this rank's result is whole. Some of what it has to send may still be on its way.
@@ -31,6 +30,7 @@ class BulkRun {
     int first_dependent = kNoStep;
     bool is_done = false;
     ChunkPool::Buffer buffer;
+    Time queued;  // Of a send that is timed.
   };
 
   /// An entry in a step's list of those that need it.
@@ -39,7 +39,7 @@ class BulkRun {
     int next;
   };
 
-  void divide_bid(const BulkPlan& plan, const Topology& topology);
+  void divide_bid(const BulkPlan& plan);
   bool has_same_flows(const BulkRun& other) const;
   size_t scratch_of(size_t step) const { return steps_[step].takes_new_buffer() ? steps_[step].size : 0; }
   std::byte* destination_of(int receive) const;
@@ -48,6 +48,8 @@ class BulkRun {
 
   const std::span<const BulkStep> steps_;
   const ReduceKernel kernel_;
+  const Topology& topology_;
+  SendTimer* const timer_;
   std::vector<Progress> progress_;  // By step.
   std::vector<Dependent> dependents_;
   std::map<int, FlowSplit> flows_;  // By the peers on other hosts that it sends to.

@@ -41,8 +41,10 @@ void BulkRunner::start(BulkRun& run) {
     const BulkStep& step = item.step();
     if (step.kind == Kind::copy && item.progress().waits == 0) own_copies_.push_back(item);
     if (step.kind != Kind::send && step.kind != Kind::receive) continue;
-    Link& link = links_[step.peer];
-    (step.kind == Kind::send ? link.sends : link.receives).items.push_back(item);
+    Queue& queue = step.kind == Kind::send ? links_[step.peer].sends : links_[step.peer].receives;
+    // All hops open together, and not each when its data comes.
+    if (queue.items.empty()) step.kind == Kind::send ? channels_.open_to(step.peer) : channels_.open_from(step.peer);
+    queue.items.push_back(item);
     mark(step.peer);
   }
 }
@@ -140,6 +142,7 @@ void BulkRunner::send_chunks(int peer, Link& link) {
     const BulkRun& run = *queue.items[queue.begun].run;
     const auto flow = run.flows_.find(peer);
     if (flow != run.flows_.end() && !run.may_send_) break;
+    if (run.timer_ != nullptr) queue.items[queue.begun].progress().queued = environment_.transport.now();
     const Piece& piece = queue.items[queue.begun].step().from[0];
     channels_.send(
         peer, {{run.address_of(piece), piece.size}, piece.is_scratch() ? run.progress_[piece.maker].buffer : nullptr},
@@ -151,6 +154,10 @@ void BulkRunner::send_chunks(int peer, Link& link) {
     queue.items.pop_front();
     if (BulkRun& run = *item.run; run.flows_.contains(peer)) {
       if (run.budget_ != BulkPlan::kNoBudget) run.in_flight_ -= item.step().size;
+      if (run.timer_ != nullptr) {
+        run.timer_->on_acknowledged(item.step().size, item.progress().queued, environment_.transport.now(),
+                                    run.topology_.path().round_trip);
+      }
       if (--run.unfinished_remote_sends_ == 0) allowed_to_send_ -= std::erase(sending_, &run);
     }
     finish(item);

@@ -5,6 +5,8 @@
 #include <cassert>
 #include <numeric>
 
+#include "collective/rate_book.h"
+
 namespace taketurns::collective {
 namespace {
 
@@ -48,7 +50,7 @@ BarrierPattern BarrierPattern::for_calls(const Topology& topology) {
     ++in_cell;
   }
   const std::vector<int> cell = pattern.sources;
-  const size_t most = topology.measured_path().is_long() ? kMaxRadix : kRadixOnShortPaths;
+  const size_t most = topology.path().is_long() ? kMaxRadix : kRadixOnShortPaths;
   size_t radix = 2;
   while (rounds_for(speakers.size(), radix) > rounds_for(speakers.size(), most)) ++radix;
   disseminate(pattern, speakers, std::ranges::find(speakers, topology.rank()) - speakers.begin(), radix);
@@ -82,8 +84,14 @@ bool ClosingBarrier::take(int peer, const Token& token) {
   const uint64_t bit = bit_of(peer) & ~heard_;
   if (bit == 0 || !known_.element.goes_with(token.element)) return false;
   heard_ |= bit;
-  if (known_.element.name().empty()) known_ = token;
+  if (known_.element.name().empty()) known_ = {token.element, token.stated_by, known_.megabits};
+  state_rate(token.megabits);
   return true;
+}
+
+void ClosingBarrier::excuse_all() {
+  if (!has_heard(pattern_.sources.size())) state_rate(RateBook::kNotAgreed);
+  is_excused_ = true;
 }
 
 std::optional<int> ClosingBarrier::next_to_tell() {

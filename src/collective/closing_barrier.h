@@ -33,19 +33,22 @@ class ClosingBarrier {
  public:
   struct Token {
     ElementType element;
-    int64_t stated_by = 0;  // The rank whose type that is.
+    int32_t stated_by = 0;  // The rank whose type that is.
+    uint32_t megabits = 0;  // The greatest rate that any rank has measured in this call.
   };
 
   /// The pattern must outlive it.
   ClosingBarrier(const BarrierPattern& pattern, int rank, const Signature& call);
 
   const Token& known() const { return known_; }
+  /// Call it before any peer is told.
+  void state_rate(uint32_t megabits) { known_.megabits = std::max(known_.megabits, megabits); }
   /// Returns false if the token does not go with what is known, or is not due from this peer.
   bool take(int peer, const Token& token);
   /// The next peer that must be sent known(), if there is one now.
   std::optional<int> next_to_tell();
   /// Another rank has passed the barrier, so every rank has entered it, and no token is needed any more.
-  void excuse_all() { is_excused_ = true; }
+  void excuse_all();
   bool is_passed() const { return told_ == pattern_.recipients.size() && has_heard(pattern_.sources.size()); }
   bool awaits(int peer) const { return !is_excused_ && (bit_of(peer) & ~heard_) != 0; }
 

@@ -113,8 +113,8 @@ void EagerExchange::deliver(int peer, Payload message) {
                         known.element.goes_with(token.element)
                             ? fmt::format("{} and {} are not in the same group", self(), membership_.name(peer))
                             : fmt::format("in {}, {} has {}, but {} has {}", describe(call.plan_->call),
-                                          membership_.name(static_cast<int>(known.stated_by)), known.element.name(),
-                                          membership_.name(static_cast<int>(token.stated_by)), token.element.name()));
+                                          membership_.name(known.stated_by), known.element.name(),
+                                          membership_.name(token.stated_by), token.element.name()));
     }
     return;
   }
@@ -123,6 +123,8 @@ void EagerExchange::deliver(int peer, Payload message) {
   if (found == call.links_.end() || !found->second.is_verified) {
     const Signature& own = found == call.links_.end() ? call.plan_->call : found->second.signature;
     const auto other = take_header<Signature>(message.bytes);
+    // The call stays unverified, and fails for whatever has ended the group.
+    if (own.route == Signature::kNoRoute || other.route == Signature::kNoRoute) return;
     if (found == call.links_.end() || !agree(own, other)) throw mismatch(own, other);
     found->second.is_verified = true;
     --call.unverified_;

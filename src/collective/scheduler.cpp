@@ -88,8 +88,7 @@ void Scheduler::resume() {
 }
 
 bool Scheduler::expects_message_soon() const {
-  return layout_ && !layout_->topology().measured_path().is_long() && !active_.empty() &&
-         active_.front().bulk_left.none();
+  return layout_ && !layout_->topology().path().is_long() && !active_.empty() && active_.front().bulk_left.none();
 }
 
 // This runs for every chunk, so it looks at the other collectives only when one's steps are done.
@@ -141,13 +140,22 @@ bool Scheduler::admit() {
   const size_t limit = succeeded_ == 0 ? 1 : kMaxActive;
   if (queued_.empty() || active_.size() >= limit || membership_.is_about_to_fail()) return false;
   const auto collective = queued_.begin();
+  if (!rates_.is_ready_for(collective->plan.call)) return false;
   active_.splice(active_.end(), queued_, collective);
-  layout_ ? layout_->add_steps(collective->plan) : survey_.add_steps(collective->plan);
+  layout_ ? lay_out(*collective) : survey_.add_steps(collective->plan);
   for (size_t index = 0; index < kSizeClasses; ++index)
     collective->bulk_left[index] = !collective->plan.bulk[index].steps.empty();
   find_prerequisite(collective);
   eager_.open(collective->eager, collective->sequence, collective->plan);
   return true;
+}
+
+void Scheduler::lay_out(Collective& collective) {
+  Plan& plan = collective.plan;
+  collective.timer = rates_.enter(plan, layout_->topology());
+  layout_->add_steps(plan);
+  if (collective.timer != nullptr) collective.timer->restart(plan.bulk_for(plan.call.size).split.part);
+  if (plan.megabits == RateBook::kNotAgreed) plan.call.route = Signature::kNoRoute;
 }
 
 void Scheduler::find_prerequisite(Collectives::iterator collective) {
@@ -175,7 +183,10 @@ bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
   for (size_t index = 0; index < kSizeClasses; ++index) {
     if (collective.bulk_left[index] && !earlier.unstarted[index]) advance_bulk(collective, index, earlier);
   }
-  if (collective.state == State::eager_done && may_close(collective)) collective.state = State::closing;
+  if (collective.state == State::eager_done && may_close(collective)) {
+    collective.state = State::closing;
+    if (collective.timer != nullptr) collective.eager.barrier().state_rate(collective.timer->megabits());
+  }
   return collective.state == State::closing && eager_.pass_barrier(collective.eager) && collective.bulk_left.none() &&
          !is_abandoned(collective);
 }
@@ -192,7 +203,8 @@ void Scheduler::advance_bulk(Collective& collective, size_t size_class, const Ea
   BulkRunner& runner = *runners_[size_class];
   std::unique_ptr<BulkRun>& run = collective.runs[size_class];
   if (!run) {
-    run = std::make_unique<BulkRun>(collective.plan.bulk[size_class], collective.plan.kernel, layout_->topology());
+    run = std::make_unique<BulkRun>(collective.plan.bulk[size_class], collective.plan.kernel, layout_->topology(),
+                                    collective.timer);
     runner.start(*run);
   }
   if (collective.eager.is_verified() && !earlier.unverified[size_class]) runner.allow_receiving(*run);
@@ -209,6 +221,7 @@ void Scheduler::succeed_oldest() {
   finished.splice(finished.end(), active_, active_.begin());
   const Collective& collective = finished.front();
   eager_.close(collective.eager);
+  if (collective.timer != nullptr) rates_.on_timed(collective.plan.call, collective.eager.barrier().known().megabits);
   if (!layout_) eager_.set_topology(layout_.emplace(survey_.result()).topology());
   if (succeeded_++ == 0) membership_.on_joined();
   collective.completion.finish(std::nullopt, -1);

@@ -15,7 +15,8 @@ namespace taketurns::collective {
 
 /// Collectives end in the order of their calls. They run side by side, except that each waits for
 ///  - the earlier ones that write memory which it uses, or use memory which it writes,
-///  - the earlier ones with large steps in the same size class, wherever they need the same streams, and
+///  - the earlier ones with large steps in the same size class, wherever they need the same streams,
+///  - the last one whose rate was timed, if it needs that rate, and
 ///  - all earlier ones, if it is a barrier.
 /// Ranks need not agree on the first of these. A collective only ever waits for earlier ones, so the earliest one that
 /// is unfinished anywhere can always run on every rank.
@@ -81,6 +82,7 @@ class Scheduler {
     State state = State::blocked;
     std::bitset<kSizeClasses> bulk_left;
     std::array<std::unique_ptr<BulkRun>, kSizeClasses> runs;  // Those that have started, and are not done.
+    SendTimer* timer = nullptr;                               // If its rate is measured.
     EagerExchange::Call eager;
     std::optional<Footprint> cached_footprint;
     uint64_t prerequisites = 0;  // It is blocked until so many have succeeded.
@@ -109,6 +111,7 @@ class Scheduler {
   void advance();
   void pass();
   bool admit();
+  void lay_out(Collective& collective);
   void find_prerequisite(Collectives::iterator collective);
   bool advance(Collective& collective, const Earlier& earlier);
   void advance_bulk(Collective& collective, size_t size_class, const Earlier& earlier);
@@ -125,6 +128,7 @@ class Scheduler {
   std::function<void()> on_change_;
   Survey survey_;
   std::optional<Layout> layout_;  // Once the group has joined.
+  RateBook rates_;
   Collectives queued_;
   Collectives active_;  // Those that have sent their signatures.
   EagerExchange eager_;

@@ -20,7 +20,7 @@ class Survey {
 
  private:
   struct Entry {
-    Site site;
+    Location location;
     NicList nics{};
   };
 

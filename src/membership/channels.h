@@ -37,6 +37,9 @@ class Channels {
   Channels(const Roster& roster, Options options);
 
   void open(int peer);
+  /// Each of these opens one direction.
+  void open_to(int peer) { sender(peer); }
+  void open_from(int peer) { receiver(peer); }
   /// Opens the receiver for a peer that may never send, so it is not invited.
   void listen(int peer);
   /// Opens the streams that were waiting for their peers' seats or addresses.

@@ -24,7 +24,7 @@ struct Environment {
   Lobby lobby{monitor};
   /// The cards of the ranks of earlier groups, by their listed addresses.
   std::map<Address, PeerCard> known_cards;
-  /// As in a Site.
+  /// As in a Location.
   uint64_t host_id = 0;
   uint64_t nic_id = 0;
   Duration queue_budget = Settings().queue_budget;

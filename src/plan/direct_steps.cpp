@@ -13,6 +13,9 @@ constexpr double kRoundTripsInFlight = 2;
 /// and of this part of the queue budget, so that it keeps its share behind the queue of other jobs.
 constexpr double kQueueInFlight = 0.25;
 
+/// Virtual machines state no rate, and clouds commonly give one flow this much.
+constexpr uint32_t kUnstatedMegabits = 5000;
+
 /// The control law alone holds so many flows through one NIC to their share.
 constexpr size_t kMaxFlowsWithoutBudget = 8;
 /// It holds this many if each opens at its part of a stated rate, and the call lasts so many round trips. Under a
@@ -35,8 +38,8 @@ double budget_of_nic(const PathModel& path, Duration queue_budget) {
              Rate::bits_per_second(1e6 * path.megabits_per_second).bytes_per_second();
 }
 
-bool needs_budget(const PathModel& path, size_t flows_on_nic, double bytes_on_nic) {
-  const bool can_pace = path.is_rate_stated && path.round_trip < kMaxPacedRoundTrip &&
+bool needs_budget(const PathModel& path, bool is_rate_stated, size_t flows_on_nic, double bytes_on_nic) {
+  const bool can_pace = is_rate_stated && path.round_trip < kMaxPacedRoundTrip &&
                         bytes_on_nic >= kMinPacedRoundTrips * 2 * static_cast<double>(path.bytes_per_hop());
   return flows_on_nic > (can_pace ? kMaxPacedFlows : kMaxFlowsWithoutBudget);
 }
@@ -131,6 +134,9 @@ void add_direct_steps(Plan& plan, const Topology& topology, Duration queue_budge
   }
   if (moves(rank, rank)) plan.copy_own_block(input_for(rank), output_for(rank));
 
+  // A budget only caps what the control law sends, and the flows open by the stated rate too.
+  const uint32_t stated = topology.stated_megabits();
+  const PathModel path{topology.path().round_trip, stated > 0 ? stated : kUnstatedMegabits};
   std::array<double, kSizeClasses> sent{};
   const int senders = kind == CallKind::scatter ? 1 : topology.ranks_on_nic();
   size_t flows = 0;
@@ -145,11 +151,10 @@ void add_direct_steps(Plan& plan, const Topology& topology, Duration queue_budge
     const double part = sent[index] / all_sent;
     const FlowSplit whole = split_of_rank(plan.call, topology);
     plan.bulk[index].split = {whole.part * part, whole.bid};
-    plan.bulk[index].sends_side_by_side = !needs_budget(topology.measured_path(), flows * senders, all_sent * senders);
+    plan.bulk[index].sends_side_by_side = !needs_budget(path, stated > 0, flows * senders, all_sent * senders);
     if (plan.bulk[index].sends_side_by_side) continue;
     plan.bulk[index].split = {.bid = whole.part * part * whole.bid};
-    plan.bulk[index].budget =
-        static_cast<size_t>(part * budget_of_nic(topology.measured_path(), queue_budget) / senders) + 1;
+    plan.bulk[index].budget = static_cast<size_t>(part * budget_of_nic(path, queue_budget) / senders) + 1;
   }
 }
 

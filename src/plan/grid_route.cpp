@@ -19,9 +19,6 @@ constexpr int kLongestRow = 16;
 /// But a row that was meant for a ring is exchanged directly up to this length, if the path turns out to be long.
 constexpr int kLongestDirectRow = 64;
 constexpr int kLongestDirectRowInHost = 8;
-/// One rank sends for all that share its NIC, since flows from many endpoints hardly fall into turns with other jobs.
-/// But one rank could not fill a NIC that is faster than this.
-constexpr uint32_t kMostMegabitsOfGateway = 40'000;
 
 /// A call is cut into up to so many segments, as long as a host still sends this much for each in its first hop.
 constexpr size_t kLeastHopOfSegment = 64'000;
@@ -90,7 +87,7 @@ GridRoute choose_route(const Plan& plan, const Topology& topology) {
   if (hosts == 1) return route_within_host(plan, topology.size());
   const size_t size = plan.call.size;
   const size_t per_host = topology.most_on_a_host();
-  const PathModel& path = topology.measured_path();
+  const PathModel path = topology.path(plan.megabits);
   const bool is_gather = plan.kernel == nullptr;
   GridRoute route{{.has_host_level = per_host > 1,
                    .nesting = nest_hosts(hosts, size, is_gather ? path : kNominalPath, is_gather),
@@ -105,7 +102,7 @@ GridRoute choose_route(const Plan& plan, const Topology& topology) {
   route.shape.feeds_ring = route.shape.has_host_level && starts_with_ring;
   if (route.shape.has_host_level) {
     route.is_ring.insert(route.is_ring.begin(), topology.most_on_a_host() > kLongestDirectRow);
-    route.shape.has_gateways = !route.is_ring[0] && path.megabits_per_second <= kMostMegabitsOfGateway;
+    route.shape.has_gateways = !route.is_ring[0] && topology.suits_gateways(plan.megabits);
   }
 
   const size_t first_hop =

@@ -4,6 +4,7 @@
 
 #include "plan/direct_steps.h"
 #include "plan/grid_steps.h"
+#include "plan/hash.h"
 #include "plan/small_steps.h"
 #include "plan/tree_steps.h"
 
@@ -22,11 +23,11 @@ void Layout::add_steps(Plan& plan) {
   if (plan.call.size <= kMaxEagerBytes) return add_small_steps(plan, topology_);
   if (kind == broadcast || kind == reduce) {
     const TreeRoute route = choose_trees(plan, topology_);
-    plan.call.route = route.hash();
+    plan.call.route = extend_hash(route.hash(), plan.megabits);
     return add_tree_steps(plan, topology_, route);
   }
   const GridRoute route = choose_route(plan, topology_);
-  plan.call.route = route.hash();
+  plan.call.route = extend_hash(route.hash(), plan.megabits);
   add_grid_steps(plan, topology_, route, grids_.try_emplace(route.shape, topology_, route.shape).first->second);
 }
 

@@ -102,6 +102,7 @@ struct Plan {
 
   Signature call;
   ReduceKernel kernel = nullptr;
+  uint32_t megabits = 0;  // The measured rate that its steps are chosen for, if there is one.
   /// What this rank reads and writes. Each list is empty, or has one buffer, or a block for each rank.
   std::vector<Input> inputs;
   std::vector<Output> outputs;

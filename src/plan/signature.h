@@ -25,10 +25,13 @@ using Label = std::array<char, 63>;
 
 /// Describes a call to a rank that this one is about to exchange data with. It travels as it lies in memory.
 struct Signature {
+  /// The route of a call whose rate the ranks could no longer agree on.
+  static constexpr uint64_t kNoRoute = UINT64_MAX;
+
   CallKind kind = CallKind::barrier;
   DataType type = DataType::uint8;
   Reduction reduction = Reduction::sum;
-  uint8_t version = 11;
+  uint8_t version = 12;
   int32_t root = -1;
   uint64_t size = 0;      // In bytes, if every rank knows it.
   uint64_t layout = 0;    // A hash of the blocks' sizes if every rank knows them, or of the placement when joining.

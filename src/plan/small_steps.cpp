@@ -22,7 +22,7 @@ int peers_at_once(size_t size, int most) {
 }
 
 int most_peers(const Plan& plan, const Topology& topology) {
-  return plan.kernel == nullptr && topology.measured_path().is_long() ? kMaxPeersOnLongPath : kMaxPeers;
+  return plan.kernel == nullptr && topology.path().is_long() ? kMaxPeersOnLongPath : kMaxPeers;
 }
 
 void send(Steps& steps, int peer, Input data) { steps.push_back({Step::Kind::send, peer, data.size(), data.data()}); }

@@ -5,35 +5,20 @@
 #include <span>
 #include <vector>
 
+#include "plan/path_model.h"
 #include "taketurns/address.h"
 #include "taketurns/units.h"
 
 namespace taketurns::collective {
 
 /// What a rank tells the others when it joins. It travels as it lies in memory, and zero means that it does not know.
-struct Site {
+struct Location {
   uint64_t host = 0;  // Equal for ranks that can share memory.
   uint64_t nic = 0;   // Equal for the ranks of a host that send through one interface.
   uint32_t round_trip_us = 0;
   uint32_t megabits_per_second = 0;
 };
-static_assert(std::has_unique_object_representations_v<Site>);
-
-/// The way from one host to another. Plans are chosen in whole numbers alone, since ranks may round differently.
-struct PathModel {
-  /// What a NIC sends in the time that a message takes to reach the next rank and be passed on.
-  uint64_t bytes_per_hop() const;
-  /// Whether a hop takes longer than sending several small messages does.
-  bool is_long() const { return round_trip >= std::chrono::microseconds(500); }
-
-  std::chrono::microseconds round_trip;
-  uint32_t megabits_per_second;
-  bool is_rate_stated = true;
-};
-
-/// The order of a reduction must not depend on a measurement, so it is chosen for this path. The faster fabrics have
-/// shorter round trips, and so hold about as many bytes.
-inline constexpr PathModel kNominalPath{std::chrono::microseconds(100), 25'000};
+static_assert(std::has_unique_object_representations_v<Location>);
 
 /// The ranks whose numbers are a power of two away, in either direction round the group. A join needs only these.
 std::set<int> first_neighbours(int rank, int size);
@@ -43,10 +28,11 @@ using Hosts = std::vector<std::vector<int>>;
 
 class Topology {
  public:
-  /// Both lists are by rank. A rank's address stands in for an identifier that its site lacks.
-  Topology(int rank, std::span<const Site> sites, std::span<const Address> members);
+  /// Both lists are by rank. A rank's address stands in for an identifier that its location lacks.
+  Topology(int rank, std::span<const Location> locations, std::span<const Address> members);
   /// As far as the addresses tell.
-  Topology(int rank, std::span<const Address> members) : Topology(rank, std::vector<Site>(members.size()), members) {}
+  Topology(int rank, std::span<const Address> members)
+      : Topology(rank, std::vector<Location>(members.size()), members) {}
 
   int rank() const { return rank_; }
   int size() const { return static_cast<int>(host_of_.size()); }
@@ -67,8 +53,17 @@ class Topology {
   int gateway_of(int rank) const { return gateway_of_[rank]; }
   /// How many ranks send through this rank's NIC, itself included.
   int ranks_on_nic() const { return ranks_on_nic_; }
-  /// The medians of what the ranks measured as they joined. It may differ from run to run.
-  const PathModel& measured_path() const { return measured_path_; }
+
+  // The rest may differ from run to run.
+  /// The way between two hosts, at the rate that calls have measured. For zero, it is one at which a large call takes
+  /// the ring. The round trip is the median of those at the join.
+  PathModel path(uint32_t measured_megabits = 0) const;
+  /// The median of what the drivers or the settings state, or zero. It is only believed as an upper limit.
+  uint32_t stated_megabits() const { return stated_megabits_; }
+  /// Whether the first of the ranks that share a NIC can send for them all.
+  bool suits_gateways(uint32_t measured_megabits) const;
+  /// Whether a measured rate could change any plan.
+  bool depends_on_rate() const { return host_count() > 2 || (host_count() == 2 && !suits_gateways(0)); }
 
  private:
   int rank_;
@@ -79,7 +74,8 @@ class Topology {
   int place_ = 0;
   int most_on_a_host_ = 0;
   int ranks_on_nic_ = 0;
-  PathModel measured_path_;
+  std::chrono::microseconds round_trip_;
+  uint32_t stated_megabits_;
 };
 
 }  // namespace taketurns::collective

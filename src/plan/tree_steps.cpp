@@ -66,7 +66,7 @@ TreeRoute choose_trees(const Plan& plan, const Topology& topology) {
   if (hosts == 1) return {{TreeShape()}};
   const auto route = [&](std::vector<TreeShape> trees, int depth) {
     return estimate(std::move(trees), depth, plan.call.size,
-                    plan.kernel != nullptr ? kNominalPath : topology.measured_path(), topology.most_on_a_host());
+                    plan.kernel != nullptr ? kNominalPath : topology.path(plan.megabits), topology.most_on_a_host());
   };
   std::vector<TreeRoute> routes;
   for (int radix = 1; radix <= std::min(kMaxRadix, hosts - 1); ++radix)

@@ -89,7 +89,8 @@ TEST(Cluster, AnAllReduceOnALongPathTakesFewerCrossingsThanARing) {
   Cluster cluster({.round_trip = 20ms});
   const Cluster::Job job = place(cluster, even_placement(kHosts, 1));
   CheckedCall call("all_reduce", 5'000'000, kHosts, Random(1));
-  time_checked(cluster, job, call);
+  time_checked(cluster, job, call);  // It takes the ring, and measures the rate.
+  time_checked(cluster, job, call);  // It opens the other flows.
   EXPECT_LT(time_checked(cluster, job, call), (kHosts - 1) * 20ms / 2);
 }
 

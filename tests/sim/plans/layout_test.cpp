@@ -57,7 +57,7 @@ struct UnevenBlocks {
 TEST(Plans, ReduceScatterAndAllGatherTakeUnevenBlocksInPlace) {
   for_seeds(40, [](Random& random) {
     const std::vector<int> placement = random_placement(random);
-    const Site path = kPaths[random.below(kPaths.size())];
+    const Location path = kPaths[random.below(kPaths.size())];
     const size_t mean = random_size(random) / placement.size();
     std::vector<size_t> sizes(placement.size());
     for (size_t& size : sizes) size = random.chance(0.2) ? 0 : random.below(1 + mean * (random.chance(0.1) ? 9 : 1));
@@ -83,7 +83,7 @@ TEST(Plans, ReduceScatterAndAllGatherTakeUnevenBlocksInPlace) {
 /// Runs all_reduce, reduce or reduce_scatter in place, and returns the whole result.
 template <class T>
 std::vector<T> reduced(std::vector<std::vector<T>> data, CallKind kind, DataType type, Reduction reduction,
-                       const std::vector<int>& placement, Site path, Random& random) {
+                       const std::vector<int>& placement, Location path, Random& random) {
   const auto size = static_cast<int>(placement.size());
   const auto bytes = [&](int rank) { return std::as_writable_bytes(std::span(data[rank])); };
   const int root = size / 2;
@@ -114,7 +114,7 @@ TEST_P(EveryReduction, GivesTheSameBitsWhateverWasMeasured) {
     for (std::vector<float>& list : data) {
       for (size_t index = 0; index < count; ++index) exact[index] += list[index] = static_cast<float>(random.uniform());
     }
-    const auto sum_on = [&](Site path) {
+    const auto sum_on = [&](Location path) {
       return reduced(data, GetParam(), DataType::float32, Reduction::sum, placement, path, random);
     };
     const std::vector<float> sum = sum_on(kShortPath);
@@ -128,7 +128,7 @@ TEST_P(EveryReduction, AveragesWithoutOverflow) {
   for_seeds(20, [](Random& random) {
     const std::vector<int> placement = random_placement(random);
     const size_t count = (1 + random_size(random) / sizeof(double) / placement.size()) * placement.size();
-    const Site path = kPaths[random.below(kPaths.size())];
+    const Location path = kPaths[random.below(kPaths.size())];
     constexpr double kLargest = std::numeric_limits<double>::max();
     constexpr double kLargestHalf = 65504;
     std::vector<std::vector<double>> wide;
@@ -150,7 +150,8 @@ TEST_P(EveryReduction, AveragesWithoutOverflow) {
 }
 
 /// The most bytes that leave any run of `length` hosts that begins at a multiple of `stride`, over a ring's.
-double outflow_over_ring(int hosts, int per_host, size_t size, int length, int stride, const Site& path = kUsualPath) {
+double outflow_over_ring(int hosts, int per_host, size_t size, int length, int stride,
+                         const Location& path = kUsualPath) {
   const std::vector<int> placement = even_placement(hosts, per_host);
   const auto data = std::make_unique_for_overwrite<std::byte[]>(size);
   const PaperGroup group(placement, path, [&](const Planner& planner, int) {
@@ -180,7 +181,7 @@ TEST(Plans, SendAboutAsMuchThroughEachNicAsARing) {
 TEST(Plans, SpreadADirectExchangeInUnequalRowsEvenly) {
   for (int hosts = 17; hosts < 120; hosts += 2) {
     for (const size_t size : {8'000'000, 23'000'000}) {
-      const Site long_path{.round_trip_us = 4000, .megabits_per_second = 400'000};
+      const Location long_path{.round_trip_us = 4000, .megabits_per_second = 400'000};
       EXPECT_LT(outflow_over_ring(hosts, 1, size, 1, 1, long_path), 1.1) << hosts << " hosts, " << size;
     }
   }

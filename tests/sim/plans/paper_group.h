@@ -13,13 +13,13 @@ namespace taketurns::collective {
 
 /// `placement` gives each rank's host. All ranks have measured the path that `measured` describes, and its `nic` says
 /// among how many NICs a host's ranks are spread.
-inline std::vector<Site> sites_of(const std::vector<int>& placement, Site measured) {
-  std::vector<Site> sites;
+inline std::vector<Location> locations_of(const std::vector<int>& placement, Location measured) {
+  std::vector<Location> locations;
   for (const int host : placement) {
-    sites.emplace_back(measured).host = host + 1;
-    sites.back().nic = 1 + Random(sites.size()).below(std::max<uint64_t>(measured.nic, 1));
+    locations.emplace_back(measured).host = host + 1;
+    locations.back().nic = 1 + Random(locations.size()).below(std::max<uint64_t>(measured.nic, 1));
   }
-  return sites;
+  return locations;
 }
 
 /// What the steps of a BasicPaperGroup move and combine: here, the buffers' real bytes.
@@ -46,12 +46,13 @@ class BasicPaperGroup {
  public:
   using Call = std::function<Plan(const Planner&, int rank)>;
 
-  BasicPaperGroup(const std::vector<int>& placement, Site measured, const Call& call) : ranks_(placement.size()) {
-    const std::vector<Site> sites = sites_of(placement, measured);
+  BasicPaperGroup(const std::vector<int>& placement, Location measured, const Call& call) : ranks_(placement.size()) {
+    const std::vector<Location> locations = locations_of(placement, measured);
     const std::vector<Address> members(placement.size());
     for (int rank = 0; rank < std::ssize(placement); ++rank) {
-      Layout({rank, sites, members}, Settings().queue_budget)
-          .add_steps(plans.emplace_back(call(Planner(rank, members), rank)));
+      plans.push_back(call(Planner(rank, members), rank));
+      plans.back().megabits = measured.megabits_per_second;
+      Layout({rank, locations, members}, Settings().queue_budget).add_steps(plans.back());
     }
   }
 

@@ -8,10 +8,10 @@
 
 namespace taketurns::collective {
 
-inline constexpr Site kShortPath{.round_trip_us = 1, .megabits_per_second = 100};
-inline constexpr Site kUsualPath{.round_trip_us = 100, .megabits_per_second = 25'000};
-inline constexpr Site kLongPath{.nic = 3, .round_trip_us = 50'000};
-inline constexpr Site kFastPath{.round_trip_us = 2, .megabits_per_second = 100'000};
+inline constexpr Location kShortPath{.round_trip_us = 1, .megabits_per_second = 100};
+inline constexpr Location kUsualPath{.round_trip_us = 100, .megabits_per_second = 25'000};
+inline constexpr Location kLongPath{.nic = 3, .round_trip_us = 50'000};
+inline constexpr Location kFastPath{.round_trip_us = 2, .megabits_per_second = 100'000};
 inline constexpr std::array kPaths{kShortPath, kUsualPath, kLongPath, kFastPath};
 
 inline size_t log_uniform(Random& random, double least, double most) {

@@ -30,7 +30,7 @@ struct Case {
   int ranks() const { return static_cast<int>(placement.size()); }
   bool is_in_place() const { return kind == all_reduce || kind == reduce || kind == broadcast; }
   size_t unit() const { return size_of(type) * (is_in_place() ? 1 : ranks()); }
-  Topology topology() const { return {root, sites_of(placement, path), std::vector<Address>(ranks())}; }
+  Topology topology() const { return {root, locations_of(placement, path), std::vector<Address>(ranks())}; }
 
   Plan call(size_t units, const Planner& planner, int rank) const {
     const Output data = unusable_memory(rank, false, units * unit());
@@ -46,7 +46,11 @@ struct Case {
     return planner.all_to_all(inputs, outputs);
   }
 
-  Plan call_of_root(size_t units) const { return call(units, Planner(root, std::vector<Address>(ranks())), root); }
+  Plan call_of_root(size_t units) const {
+    Plan plan = call(units, Planner(root, std::vector<Address>(ranks())), root);
+    plan.megabits = path.megabits_per_second;
+    return plan;
+  }
 
   /// Whatever tells one choice of a plan from another.
   auto choice(Layout& layout, size_t units) const {
@@ -125,7 +129,7 @@ struct Case {
   CallKind kind;
   DataType type;
   std::vector<int> placement;
-  Site path;
+  Location path;
   int root;
 };
 
@@ -140,7 +144,7 @@ class EveryThreshold : public testing::TestWithParam<CallKind> {
  protected:
   /// The fixed placements reach every kind of plan, whatever the seeds.
   static void for_cases(const std::function<void(const Case&, size_t units, Random&)>& test) {
-    const auto play = [&](const std::vector<int>& placement, Site path, Random& random) {
+    const auto play = [&](const std::vector<int>& placement, Location path, Random& random) {
       constexpr std::array kTypes{DataType::uint8, DataType::float16, DataType::float32, DataType::float64};
       const Case each{GetParam(), kTypes[random.below(kTypes.size())], placement, path,
                       static_cast<int>(random.below(placement.size()))};
@@ -153,7 +157,7 @@ class EveryThreshold : public testing::TestWithParam<CallKind> {
       for (const std::vector<int>& placement :
            {even_placement(1, 5), even_placement(2, 2), even_placement(3, 2), even_placement(8, 1),
             hosts_with({2, 9, 1, 3}), hosts_with({1, 2, 1, 1, 2, 1, 2, 1, 1, 1, 1, 2, 1, 1, 1, 1, 1, 1})}) {
-        for (const Site& path : kPaths) play(placement, path, random);
+        for (const Location& path : kPaths) play(placement, path, random);
       }
       if (GetParam() == broadcast || GetParam() == reduce) play(even_placement(64, 2), kUsualPath, random);
     });
@@ -196,7 +200,7 @@ TEST_P(EveryThreshold, IsTheSameInEveryRoundingMode) {
 // In a row of two, a ring and a direct exchange move as many bytes over the same links.
 TEST(Plans, ThatDifferMakeTheSignaturesDiffer) {
   for (const CallKind kind : {broadcast, reduce_scatter}) {
-    const auto signature_on = [&](Site path) {
+    const auto signature_on = [&](Location path) {
       const Case each{kind, DataType::uint8, even_placement(kind == broadcast ? 8 : 2, 2), path, 0};
       Plan plan = each.call_of_root(1'000'000);
       Layout(each.topology(), Settings().queue_budget).add_steps(plan);
