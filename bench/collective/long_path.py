@@ -1,7 +1,8 @@
 """Times collectives over a path with a rate, a delay and random loss, on Taketurns and Gloo, and checks every answer.
 
 Run it as root with a Python that has PyTorch and the taketurns wheel. It needs cc, ip, tc and /dev/net/tun. Each host
-is a network namespace whose NIC is a tbf, and long_path_wire.c is the switch.
+is a network namespace whose NIC is a tbf, and long_path_wire.c is the switch. With --sites, the hosts are at that
+many sites in rotation, and the rate and the delay are those of the way into each site.
 
 All ranks start a call at one instant, and its time lasts until the last has returned. A cell gives the median in ms,
 after two calls that do not count. The limit is one one-way delay plus the time of the bytes that some NIC must carry.
@@ -39,6 +40,7 @@ from beside_gloo import calls_for
 CALLS = ("all_reduce", "all_gather", "reduce_scatter", "all_to_all", "broadcast")
 PEERS = ("taketurns", "gloo-bbr", "gloo-cubic")
 WARM_UP = 2
+NIC_OVER_CROSSING = 10
 NEW_NETWORK = 0x4000_0000
 libc = ctypes.CDLL(None, use_errno=True)
 
@@ -53,10 +55,11 @@ def make_host(host: int, congestion: str, options: argparse.Namespace) -> tuple[
     cable = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     fcntl.ioctl(cable, set_interface, struct.pack("16sH22x", b"eth0", tun_with_header))
     fcntl.ioctl(cable, set_offload, checksums_tso_and_uso)
+    gbits = options.gbits * (NIC_OVER_CROSSING if options.sites else 1)
     namespaces.shell(f"""ip link set lo up; ip link set eth0 up mtu {options.mtu} txqueuelen 10000
         ip address add 10.0.0.{host + 1}/24 dev eth0
         ip route replace 10.0.0.0/24 dev eth0 congctl {congestion}
-        tc qdisc add dev eth0 root tbf rate {options.gbits}gbit burst 80kb latency 20ms
+        tc qdisc add dev eth0 root tbf rate {gbits}gbit burst 80kb latency 20ms
         echo 4096 16384 33554432 > /proc/sys/net/ipv4/tcp_wmem
         echo 4096 131072 33554432 > /proc/sys/net/ipv4/tcp_rmem
         echo 0 > /proc/sys/net/ipv4/tcp_slow_start_after_idle""")
@@ -73,7 +76,8 @@ def network(wire: str, peer: str, round_trip: float, loss: float, options: argpa
     figures = [options.gbits * 1e9, round_trip / 2e3, options.jitter / 1e3, options.buffer / 1e3, loss / 100]
     command = [wire, *map(str, [*figures, options.coalesce, *cables])]
     counts = sys.stderr.fileno() if options.verbose else subprocess.DEVNULL
-    with subprocess.Popen(command, pass_fds=cables, stdin=subprocess.PIPE, stdout=counts) as switch:
+    variables = os.environ | {"SITES": str(options.sites)}
+    with subprocess.Popen(command, pass_fds=cables, stdin=subprocess.PIPE, stdout=counts, env=variables) as switch:
         os.setpriority(os.PRIO_PROCESS, switch.pid, -20)
         yield [space for space, _ in hosts]
     for descriptor in itertools.chain(*hosts):
@@ -170,8 +174,10 @@ def time_peer(wire: str, peer: str, round_trip: float, loss: float, options: arg
 def limit(cell: Cell, round_trip: float, options: argparse.Namespace) -> float:
     """In ms. The payload of a packet is TCP's."""
     call, size = cell
-    away = (options.hosts - 1) / options.hosts
-    part = {"all_reduce": 2 * away, "all_to_all": away * options.ranks_per_host, "broadcast": 1}.get(call, away)
+    places = options.sites or options.hosts
+    away = (places - 1) / places
+    senders = options.ranks_per_host * options.hosts / places
+    part = {"all_reduce": 2 * away, "all_to_all": away * senders, "broadcast": 1}.get(call, away)
     return float(round_trip / 2 + part * size * 8 / (options.gbits * 1e6 * (options.mtu - 52) / (options.mtu + 14)))
 
 
@@ -205,6 +211,7 @@ def main() -> None:
     add("--coalesce", type=int, default=64, help="the most packets of a batch that reach a host together")
     add("--mtu", type=int, default=1500)
     add("--hosts", type=int, default=4)
+    add("--sites", type=int, default=0)
     add("--ranks-per-host", type=int, default=1)
     add("--pause", type=float, default=3, help="before each call, in ms")
     add("--seconds", type=float, default=1, help="for a cell, unless five calls take longer")

@@ -127,6 +127,8 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--overstated", cluster.overstatement, "The NICs state this many times their rate")
       ->check(CLI::PositiveNumber);
   add_time("--round-trip", cluster.round_trip, "Between two hosts");
+  add_time("--crossing", cluster.crossing, "What a round trip between racks takes longer, as between sites");
+  app.add_flag("--sites", cluster.states_sites, "Each rank states its rack as its site");
   add_time("--buffer", cluster.buffer, "Of a switch's port");
   add_time("--jitter", cluster.jitter, "A packet's mean extra delay");
   add_time("--pause", options.pause, "Between calls");

@@ -86,6 +86,7 @@ taketurns_result taketurns_group_endpoint_open_sized(size_t options_size, const 
     const auto given = read_options(options, options_size);
     GroupEndpointOptions chosen{from_c(given), static_cast<int>(std::clamp<int64_t>(given.shards, -1, INT32_MAX))};
     if (lanes != 0) chosen.lanes = lanes;
+    if (given.site != nullptr) chosen.site = given.site;
     return new taketurns_group_endpoint{GroupEndpoint(chosen)};
   });
 }

@@ -19,6 +19,7 @@ struct JobSettings {
   Duration silence = std::chrono::seconds(60);
   bool trust_closed_ports = true;
   int shards = 0;
+  std::string site;
 };
 
 /// Takes each setting from `given`, by a name such as "nic_rate", or else from its variable, such as

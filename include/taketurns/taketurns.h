@@ -119,6 +119,7 @@ typedef struct taketurns_endpoint_options {
   int own_class;           ///< Not zero to state that the switches give `dscp` a class that only Taketurns uses.
   const char* interfaces;  ///< The NICs to use all at once, such as "eth0,eth1". By default, TAKETURNS_INTERFACE.
   int64_t shards;          ///< For a group's endpoint; see GroupEndpointOptions.
+  const char* site;        ///< The same. By default, TAKETURNS_SITE.
 } taketurns_endpoint_options;
 
 /// Room for any address and its final zero.

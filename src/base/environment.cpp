@@ -46,6 +46,7 @@ constexpr Variable kVariables[] = {
     {"TAKETURNS_SHARED_MEMORY", [](JobSettings& job, Text text) { job.settings.shared_memory = parse_switch(text); }},
     {"TAKETURNS_LANES", [](JobSettings& job, Text text) { job.lanes = parse_count(text); }},
     {"TAKETURNS_SHARDS", [](JobSettings& job, Text text) { job.shards = parse_count(text); }},
+    {"TAKETURNS_SITE", [](JobSettings& job, Text text) { job.site = text; }},
     {"TAKETURNS_SILENCE", [](JobSettings& job, Text text) { job.silence = parse_duration(text); }},
     {"TAKETURNS_TRUST_CLOSED_PORTS", [](JobSettings& job, Text text) { job.trust_closed_ports = parse_switch(text); }},
     {"TAKETURNS_INTERFACE"},

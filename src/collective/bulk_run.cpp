@@ -15,9 +15,11 @@ constexpr size_t kMaxCachedChunks = 2;
 
 }  // namespace
 
-BulkRun::BulkRun(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology, SendTimer* timer)
+BulkRun::BulkRun(const BulkPlan& plan, ReduceKernel kernel, const EagerExchange::Call& call, const Topology& topology,
+                 SendTimer* timer)
     : steps_(plan.steps),
       kernel_(kernel),
+      call_(call),
       topology_(topology),
       timer_(timer),
       progress_(steps_.size()),
@@ -56,17 +58,21 @@ void BulkRun::divide_bid(const BulkPlan& plan) {
     double bytes = 0;
   };
   std::map<int, Load> loads;
-  double total = 0;
+  std::array<double, 2> totals{};  // Within the site, and beyond it.
+  const auto crosses = [&](int peer) { return plan.crossing_part > 0 && topology_.is_at_other_site(peer); };
   for (const BulkStep& step : steps_) {
     if (step.kind != BulkStep::Kind::send || !topology_.is_remote(step.peer)) continue;
     const auto size = static_cast<double>(step.size);
     loads.try_emplace(step.peer, Load{size}).first->second.bytes += size;
-    total += size;
+    totals[crosses(step.peer) ? 1 : 0] += size;
   }
   for (const auto& [peer, load] : loads) {
+    const double part = crosses(peer)   ? plan.crossing_part * load.bytes / totals[1]
+                        : totals[1] > 0 ? (1 - plan.crossing_part) * load.bytes / totals[0]
+                                        : load.bytes / totals[0];
     FlowSplit& split = flows_[peer] = plan.split;
     (plan.sends_side_by_side ? split.part : split.bid) *=
-        std::max(load.bytes / total, load.first_chunk / (load.first_chunk + static_cast<double>(plan.budget)));
+        std::max(part, load.first_chunk / (load.first_chunk + static_cast<double>(plan.budget)));
   }
 }
 
@@ -74,6 +80,12 @@ bool BulkRun::has_same_flows(const BulkRun& other) const {
   const auto peer = [](const auto& flow) { return flow.first; };
   return std::min(budget_, other.budget_) == BulkPlan::kNoBudget &&
          std::ranges::equal(flows_, other.flows_, {}, peer, peer);
+}
+
+// A sum's final value has come through links that were all verified. So a site adds up its own data while the
+// signatures of distant peers are still on their way.
+bool BulkRun::may_take(const BulkStep& receive) const {
+  return may_write_ || (kernel_ != nullptr && receive.to.empty() && call_.has_verified(receive.peer));
 }
 
 std::byte* BulkRun::destination_of(int receive) const {

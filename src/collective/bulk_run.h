@@ -4,14 +4,16 @@
 #include <deque>
 #include <map>
 
+#include "collective/eager_exchange.h"
 #include "collective/rate_book.h"
 
 namespace taketurns::collective {
 
-/// A BulkRunner drives it. The plan and the topology must outlive it, and so must the timer, which may be null.
+/// A BulkRunner drives it. All that it is given must outlive it. The timer may be null.
 class BulkRun {
  public:
-  BulkRun(const BulkPlan& plan, ReduceKernel kernel, const Topology& topology, SendTimer* timer);
+  BulkRun(const BulkPlan& plan, ReduceKernel kernel, const EagerExchange::Call& call, const Topology& topology,
+          SendTimer* timer);
   BulkRun(const BulkRun&) = delete;
 
   /// Whether this rank's result is whole. Some of what it has to send may still be on its way.
@@ -41,6 +43,7 @@ class BulkRun {
 
   void divide_bid(const BulkPlan& plan);
   bool has_same_flows(const BulkRun& other) const;
+  bool may_take(const BulkStep& receive) const;
   size_t scratch_of(size_t step) const { return steps_[step].takes_new_buffer() ? steps_[step].size : 0; }
   std::byte* destination_of(int receive) const;
   std::byte* address_of(const Piece& piece) const;
@@ -48,6 +51,7 @@ class BulkRun {
 
   const std::span<const BulkStep> steps_;
   const ReduceKernel kernel_;
+  const EagerExchange::Call& call_;
   const Topology& topology_;
   SendTimer* const timer_;
   std::vector<Progress> progress_;  // By step.
@@ -61,8 +65,9 @@ class BulkRun {
   const size_t budget_;
   size_t in_flight_ = 0;
   std::deque<int> unbudgeted_;
-  bool may_send_ = false;  // To other hosts.
-  bool may_receive_ = false;
+  bool may_send_ = false;         // To other hosts.
+  size_t unverified_ = SIZE_MAX;  // The call's peers, when its links were last reviewed.
+  bool may_write_ = false;        // What peers send, to the caller's memory.
   bool has_written_ = false;
   bool bypasses_cache_ = false;
 };

@@ -49,8 +49,11 @@ void BulkRunner::start(BulkRun& run) {
   }
 }
 
-void BulkRunner::allow_receiving(BulkRun& run) {
-  if (!std::exchange(run.may_receive_, true)) review_links();
+void BulkRunner::on_signatures(BulkRun& run, bool are_earlier_runs_verified) {
+  if (!are_earlier_runs_verified || std::exchange(run.unverified_, run.call_.unverified()) == run.call_.unverified())
+    return;
+  run.may_write_ = run.call_.is_verified();
+  review_links();
 }
 
 void BulkRunner::review_links() {
@@ -156,7 +159,7 @@ void BulkRunner::send_chunks(int peer, Link& link) {
       if (run.budget_ != BulkPlan::kNoBudget) run.in_flight_ -= item.step().size;
       if (run.timer_ != nullptr) {
         run.timer_->on_acknowledged(item.step().size, item.progress().queued, environment_.transport.now(),
-                                    run.topology_.path().round_trip);
+                                    run.topology_.round_trip_to(peer));
       }
       if (--run.unfinished_remote_sends_ == 0) allowed_to_send_ -= std::erase(sending_, &run);
     }
@@ -172,7 +175,7 @@ void BulkRunner::post_buffers(int peer, Link& link) {
       if (item.progress().waits > 0 || link.staged >= kStagedAhead * width()) return;
       item.progress().buffer = environment_.chunks.take(step.size);
       ++link.staged;
-    } else if (!item.run->may_receive_) {
+    } else if (!item.run->may_write_) {
       return;
     }
     channels_.post(peer, {item.run->destination_of(item.number), step.size});
@@ -183,7 +186,7 @@ void BulkRunner::receive_chunks(int peer, Link& link) {
   for (Queue& queue = link.receives; !queue.items.empty(); --queue.begun) {
     post_buffers(peer, link);
     const Item item = queue.items.front();
-    if (!item.run->may_receive_ || queue.begun == 0) return;
+    if (!item.run->may_take(item.step()) || queue.begun == 0) return;
     const std::optional<Message> message = channels_.receive(peer);
     if (!message) return;
     if (message->payload.bytes.size() != item.step().size)

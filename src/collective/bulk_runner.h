@@ -33,8 +33,8 @@ class BulkRunner {
 
   /// Runs must start in the order of their calls. Each must last until it is done, or until stop().
   void start(BulkRun& run);
-  /// Until this is called, the run sends but takes no data, since that could belong to another call.
-  void allow_receiving(BulkRun& run);
+  /// A run takes no data that could belong to another call. Call this whenever more of its peers may be verified.
+  void on_signatures(BulkRun& run, bool are_earlier_runs_verified);
   /// Does all that is possible now. Throws Error(incompatible).
   void advance();
   /// Whether a run has come to hold its result, or to be done, since this was last asked.

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "collective/rate_book.h"
+#include "plan/tree.h"
 
 namespace taketurns::collective {
 namespace {
@@ -31,9 +32,34 @@ void disseminate(BarrierPattern& pattern, const std::vector<int>& ranks, size_t 
   }
 }
 
+/// The least radix that needs no more rounds than `most` would.
+size_t radix_for(size_t ranks, size_t most) {
+  size_t radix = 2;
+  while (rounds_for(ranks, radix) > rounds_for(ranks, most)) ++radix;
+  return radix;
+}
+
+BarrierPattern pattern_for_sites(const Topology& topology) {
+  const TreeNode node = TreeNode::in_site(topology, kMaxRadix, kMaxRadix);
+  BarrierPattern pattern;
+  for (const TreeNode::Child& child : node.children) pattern.sources.push_back(child.rank);
+  if (node.parent != TreeNode::kNone) {
+    pattern.recipients.push_back({node.parent, pattern.sources.size()});
+    pattern.sources.push_back(node.parent);
+  } else {
+    std::vector<int> speakers(topology.site_count());
+    for (int site = 0; site < topology.site_count(); ++site) speakers[site] = topology.hosts_in_site(site)[0][0];
+    disseminate(pattern, speakers, topology.site_of(topology.rank()), radix_for(speakers.size(), kMaxRadix));
+  }
+  for (const TreeNode::Child& child : node.children) pattern.recipients.push_back({child.rank, pattern.sources.size()});
+  return pattern;
+}
+
 }  // namespace
 
 BarrierPattern BarrierPattern::for_calls(const Topology& topology) {
+  if (topology.has_sites() && topology.crossing().is_long() && topology.order().size() > kMaxRadix)
+    return pattern_for_sites(topology);
   const size_t most_in_cell = topology.order().size() <= kMaxRadix ? 1 : kMaxRadix;
   BarrierPattern pattern;
   std::vector<int> speakers;
@@ -50,9 +76,7 @@ BarrierPattern BarrierPattern::for_calls(const Topology& topology) {
     ++in_cell;
   }
   const std::vector<int> cell = pattern.sources;
-  const size_t most = topology.path().is_long() ? kMaxRadix : kRadixOnShortPaths;
-  size_t radix = 2;
-  while (rounds_for(speakers.size(), radix) > rounds_for(speakers.size(), most)) ++radix;
+  const size_t radix = radix_for(speakers.size(), topology.crossing().is_long() ? kMaxRadix : kRadixOnShortPaths);
   disseminate(pattern, speakers, std::ranges::find(speakers, topology.rank()) - speakers.begin(), radix);
   for (const int rank : cell) pattern.recipients.push_back({rank, pattern.sources.size()});
   return pattern;

@@ -16,7 +16,7 @@ struct BarrierPattern {
   };
 
   /// Dissemination with a radix of up to four, or eight on a long path. In a group of over eight, one rank speaks for
-  /// up to eight of its host.
+  /// up to eight of its host, or for its whole site if the others are far.
   static BarrierPattern for_calls(const Topology& topology);
   /// Dissemination among first_neighbours(), since no other seats are known yet, and nor are the hosts.
   static BarrierPattern for_join(int rank, int size);

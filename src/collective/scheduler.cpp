@@ -57,7 +57,7 @@ Scheduler::Scheduler(Environment& environment, Membership& membership, std::func
       rank_(membership.roster().rank),
       membership_(membership),
       on_change_(std::move(on_change)),
-      survey_(environment, membership.roster()),
+      survey_(environment, membership),
       eager_(membership,
              [this](int peer) {
                environment_.local_events += expects_message_soon() ? 1 : 0;
@@ -88,7 +88,7 @@ void Scheduler::resume() {
 }
 
 bool Scheduler::expects_message_soon() const {
-  return layout_ && !layout_->topology().path().is_long() && !active_.empty() && active_.front().bulk_left.none();
+  return layout_ && !layout_->topology().crossing().is_long() && !active_.empty() && active_.front().bulk_left.none();
 }
 
 // This runs for every chunk, so it looks at the other collectives only when one's steps are done.
@@ -192,22 +192,24 @@ bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
 }
 
 // A barrier need not wait for its signatures, since a rank that has made another call sends no token without them.
-bool Scheduler::may_close(const Collective& collective) const {
+bool Scheduler::may_close(const Collective& collective) {
   const CallKind kind = collective.plan.call.kind;
   if (kind == CallKind::barrier) return true;
-  return collective.eager.is_verified() && collective.holds_result() &&
-         (kind != CallKind::join || membership_.may_join());
+  if (!collective.eager.is_verified() || !collective.holds_result()) return false;
+  if (kind != CallKind::join) return true;
+  const bool may_join = membership_.may_join();  // It takes the seats, which the survey needs.
+  return survey_.conclude(collective.plan, eager_) && may_join;
 }
 
 void Scheduler::advance_bulk(Collective& collective, size_t size_class, const Earlier& earlier) {
   BulkRunner& runner = *runners_[size_class];
   std::unique_ptr<BulkRun>& run = collective.runs[size_class];
   if (!run) {
-    run = std::make_unique<BulkRun>(collective.plan.bulk[size_class], collective.plan.kernel, layout_->topology(),
-                                    collective.timer);
+    run = std::make_unique<BulkRun>(collective.plan.bulk[size_class], collective.plan.kernel, collective.eager,
+                                    layout_->topology(), collective.timer);
     runner.start(*run);
   }
-  if (collective.eager.is_verified() && !earlier.unverified[size_class]) runner.allow_receiving(*run);
+  runner.on_signatures(*run, !earlier.unverified[size_class]);
   runner.advance();
   if (!run->is_done()) return;
   run.reset();

@@ -117,7 +117,7 @@ class Scheduler {
   void advance_bulk(Collective& collective, size_t size_class, const Earlier& earlier);
   void succeed_oldest();
   bool is_abandoned(const Collective& collective) const;
-  bool may_close(const Collective& collective) const;
+  bool may_close(const Collective& collective);
   void check_oldest();
   void check_deadline(const Collective& oldest);
 

@@ -1,45 +1,165 @@
 #include "collective/survey.h"
 
+#include <fmt/format.h>
+
 #include "base/nic_rate.h"
+#include "membership/control_message.h"
 #include "plan/small_steps.h"
 
 namespace taketurns::collective {
+namespace {
 
-Survey::Survey(const Environment& environment, const Roster& roster)
-    : roster_(roster),
+constexpr uint32_t kMicrosecondsInDelay = 10;
+/// Each takes one crossing, so all but the last two have been acknowledged and timed by the end.
+constexpr int kRoundsOfRetiming = 6;
+
+uint32_t microseconds_in(Duration time) {
+  return static_cast<uint32_t>(std::chrono::ceil<std::chrono::microseconds>(time).count());
+}
+
+uint16_t delay_of(const std::optional<UdpPath>& path) {
+  if (!path) return 0;
+  return static_cast<uint16_t>(
+      std::min<uint32_t>(1 + microseconds_in(path->least_round_trip) / kMicrosecondsInDelay, UINT16_MAX));
+}
+
+}  // namespace
+
+Survey::Survey(const Environment& environment, Membership& membership)
+    : membership_(membership),
+      roster_(membership.roster()),
       queue_budget_(environment.queue_budget),
-      own_{{environment.host_id, environment.nic_id}, own_nics(roster.transport)},
-      entries_(roster.size()) {}
+      own_{{environment.host_id, environment.nic_id, environment.site_id}, own_nics(roster_.transport)},
+      entries_(roster_.size()) {}
 
-// The locations follow the seats, by when some round trips have been timed.
+// The entries follow the seats, by when some round trips have been timed.
 void Survey::add_steps(Plan& join) {
-  const Output locations = std::as_writable_bytes(std::span(entries_));
+  const Output entries = std::as_writable_bytes(std::span(entries_));
   add_join_steps(join.eager, roster_.rank, roster_.size(), join.outputs[0]);
-  join.copy_own_block(std::as_bytes(std::span(&own_, 1)), locations.first(sizeof own_));
-  add_join_steps(join.eager, roster_.rank, roster_.size(), locations);
+  join.copy_own_block(bytes_of(own_), entries.first(sizeof own_));
+  add_join_steps(join.eager, roster_.rank, roster_.size(), entries);
+}
+
+std::optional<int> Survey::neighbour(int rank, size_t index) const {
+  if (1 << index >= roster_.size()) return std::nullopt;
+  return (rank + roster_.size() - (1 << index)) % roster_.size();
+}
+
+std::optional<UdpPath> Survey::path_to(int rank) const {
+  if (roster_.members[rank].host == roster_.members[roster_.rank].host) return std::nullopt;
+  const std::optional<Address> address = roster_.directory.dialled(rank);
+  return address ? roster_.transport.path_to(*address) : std::nullopt;
 }
 
 // Queues and busy hosts only ever add to a round trip, so the least one is the best.
 void Survey::measure() {
-  for (const FlowStatistics& flow : roster_.transport.udp_paths()) {
-    if (flow.peer.host == roster_.members[roster_.rank].host || flow.round_trip <= Duration()) continue;
-    const auto round_trip =
-        static_cast<uint32_t>(std::chrono::ceil<std::chrono::microseconds>(flow.round_trip).count());
-    if (own_.location.round_trip_us != 0 && own_.location.round_trip_us <= round_trip) continue;
-    own_.location.round_trip_us = round_trip;
-    if (flow.nic_rate != kUnknownNicRate)
-      own_.location.megabits_per_second = static_cast<uint32_t>(flow.nic_rate / Rate::bits_per_second(1e6));
+  for (size_t index = 0; index < kMaxTimed && neighbour(roster_.rank, index); ++index) {
+    const std::optional<UdpPath> path = path_to(neighbour(roster_.rank, index).value());
+    own_.to_neighbours[index] = delay_of(path);
+    Location& location = own_.location;
+    if (!path || (location.round_trip_us != 0 && location.round_trip_us <= microseconds_in(path->round_trip))) continue;
+    location.round_trip_us = microseconds_in(path->round_trip);
+    if (path->nic_rate != kUnknownNicRate)
+      location.megabits_per_second = static_cast<uint32_t>(path->nic_rate / Rate::bits_per_second(1e6));
   }
 }
 
-Layout Survey::result() const {
+std::vector<Location> Survey::locations() const {
   std::vector<Location> by_rank(entries_.size());
-  for (int step = 0; step < roster_.size(); ++step) {
-    const int rank = (roster_.rank + step) % roster_.size();
-    by_rank[rank] = entries_[step].location;
-    roster_.directory.on_nics(rank, entries_[step].nics);
+  for (size_t entry = 0; entry < entries_.size(); ++entry) by_rank[rank_at(entry)] = entries_[entry].location;
+  return by_rank;
+}
+
+// Every rank must list them in the same order.
+std::vector<RoundTrip> Survey::round_trips() const {
+  std::vector<RoundTrip> trips;
+  for (int rank = 0; rank < roster_.size(); ++rank) {
+    const size_t entry = (rank + roster_.size() - roster_.rank) % roster_.size();
+    for (size_t index = 0; index < kMaxTimed; ++index) {
+      const std::optional<int> peer = neighbour(rank, index);
+      if (const uint16_t delay = entries_[entry].to_neighbours[index]; delay != 0 && peer)
+        trips.push_back({delay * kMicrosecondsInDelay, rank, *peer});
+      if (!retiming_ || index >= retiming_->ranks.size()) continue;
+      if (const uint16_t delay = retiming_->to_landmarks[entry][index]; delay != 0)
+        trips.push_back({delay * kMicrosecondsInDelay, rank, retiming_->ranks[index]});
+    }
   }
-  return {Topology(roster_.rank, by_rank, roster_.members), queue_budget_};
+  return trips;
+}
+
+void Survey::check_stated_sites(const Topology& topology, const std::vector<Location>& locations) const {
+  for (int rank = 1; rank < roster_.size(); ++rank) {
+    const bool is_stated = locations[rank].site != 0;
+    if (is_stated != (locations[0].site != 0)) {
+      throw Error(ErrorCode::incompatible,
+                  fmt::format("{} states a site, but {} does not. Set `site` on every rank or on none",
+                              membership_.name(is_stated ? rank : 0), membership_.name(is_stated ? 0 : rank)));
+    }
+    if (const int first = topology.hosts()[topology.host_of(rank)][0]; locations[rank].site != locations[first].site) {
+      throw Error(ErrorCode::incompatible, fmt::format("{} and {} are on one host, but state different sites",
+                                                       membership_.name(first), membership_.name(rank)));
+    }
+  }
+}
+
+void Survey::begin_retiming(std::vector<int> ranks, const Plan& join, EagerExchange& exchange) {
+  Retiming& retiming = retiming_.emplace(Retiming{std::move(ranks), {join.call}});
+  const auto own = static_cast<size_t>(std::ranges::find(retiming.ranks, roster_.rank) - retiming.ranks.begin());
+  Steps& steps = retiming.plan.eager;
+  for (int round = 0; round < kRoundsOfRetiming && own < retiming.ranks.size(); ++round) {
+    for (const Step::Kind kind : {Step::Kind::send, Step::Kind::receive}) {
+      for (size_t other = 0; other < retiming.ranks.size(); ++other) {
+        if (other != own && std::min(own, other) < kMaxTimed)
+          steps.push_back({kind, retiming.ranks[other], 1, &retiming.ping, &retiming.ping});
+      }
+    }
+  }
+  retiming.to_landmarks.resize(entries_.size());
+  const Output rows = std::as_writable_bytes(std::span(retiming.to_landmarks));
+  retiming.plan.copy_own_block(bytes_of(retiming.own), rows.first(sizeof retiming.own));
+  add_join_steps(steps, roster_.rank, roster_.size(), rows);
+  exchange.open_second_part_of_join(retiming.call, retiming.plan);
+}
+
+bool Survey::conclude(const Plan& join, EagerExchange& exchange) {
+  if (!std::exchange(has_entries_, true)) {
+    for (size_t entry = 0; entry < entries_.size(); ++entry)
+      roster_.directory.on_nics(rank_at(entry), entries_[entry].nics);
+    const std::vector<Location> all = locations();
+    const Topology topology(roster_.rank, all, roster_.members);
+    // A newcomer's mistake must not end a running job. Its application has been refused, or else its site is its own.
+    if (!membership_.has_charter()) check_stated_sites(topology, all);
+    if (std::ranges::count(all, uint64_t{0}, &Location::site) < roster_.size()) return true;
+    if (std::vector<int> ranks = ranks_to_time_again(topology, round_trips()); !ranks.empty())
+      begin_retiming(std::move(ranks), join, exchange);
+  }
+  if (!retiming_) return true;
+  if (std::ranges::count(retiming_->ranks, roster_.rank) > 0) {
+    for (size_t index = 0; index < std::min(retiming_->ranks.size(), kMaxTimed); ++index)
+      retiming_->own[index] = delay_of(path_to(retiming_->ranks[index]));
+  }
+  exchange.run_steps(retiming_->call);
+  exchange.flush(retiming_->call);
+  return exchange.has_run_steps(retiming_->call) && retiming_->call.is_verified();
+}
+
+Layout Survey::result() const {
+  std::vector<Location> all = locations();
+  const std::vector<RoundTrip> trips = round_trips();
+  if (retiming_) {
+    const std::vector<uint64_t> sites = find_sites(Topology(roster_.rank, all, roster_.members), trips);
+    for (int rank = 0; rank < roster_.size(); ++rank) all[rank].site = sites[rank];
+  }
+  Topology topology(roster_.rank, all, roster_.members);
+  topology.take_round_trips(trips);
+  if (retiming_ && topology.has_sites()) {
+    roster_.transport.record_event(
+        LogLevel::info, EventKind::paths,
+        fmt::format("the group \"{}\" has found {} sites, {} apart. This one has {} of its {} hosts", roster_.name,
+                    topology.site_count(), to_string(Duration(topology.crossing().round_trip)),
+                    topology.own_site().size(), topology.host_count()));
+  }
+  return {std::move(topology), queue_budget_};
 }
 
 }  // namespace taketurns::collective

@@ -9,6 +9,7 @@
 #include "platform/platform.h"
 #include "platform/timer.h"
 #include "platform/traffic_class.h"
+#include "platform/udp_path.h"
 #include "taketurns/key.h"
 #include "taketurns/transport.h"
 
@@ -54,8 +55,8 @@ class Core : public Transport {
   /// of them, and returns whether any are left.
   virtual Statistics begin_statistics() const = 0;
   virtual bool add_streams(Statistics& statistics) const = 0;
-  /// The `peer`, `round_trip` and `nic_rate` of each flow that has a session over UDP. It reads no stream.
-  virtual std::vector<FlowStatistics> udp_paths() const = 0;
+  /// It is empty until a flow to the peer has timed a round trip over UDP.
+  virtual std::optional<UdpPath> path_to(const Address& peer) const = 0;
   /// SharedState::endpoint_of() each address that has answered a flow.
   virtual std::map<Address, uint64_t> peer_endpoints() const = 0;
 

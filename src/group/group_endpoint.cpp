@@ -4,6 +4,7 @@
 
 #include "base/despite_exceptions.h"
 #include "base/variables.h"
+#include "durable/digest.h"
 #include "group/endpoint_state.h"
 #include "group/host_id.h"
 #include "group/process_record.h"
@@ -47,6 +48,11 @@ int wanted_shards(const GroupEndpointOptions& options) {
   return options.shards != 0 || variable("TAKETURNS_SHARDS").empty() ? options.shards : read_job_settings().shards;
 }
 
+uint64_t site_id_of(const GroupEndpointOptions& options) {
+  const std::string_view name = options.site.empty() ? variable("TAKETURNS_SITE") : options.site;
+  return name.empty() ? 0 : extend_crc(0, std::as_bytes(std::span(name))) | 1;
+}
+
 /// Describes the exception that is being handled.
 Error current_failure() {
   try {
@@ -84,6 +90,7 @@ GroupEndpoint::State::State(const GroupEndpointOptions& options)
       owned_environment_(make_environment()),
       shard_set_(shards_, wanted_shards(options) > 0 ? Rate() : kRateWorthShards) {
   if (options.settings.shared_memory.value_or(true)) environment_.host_id = collective::host_id();
+  environment_.site_id = site_id_of(options);
   environment_.queue_budget = options.settings.queue_budget;
   environment_.dealer = &dealer_;
   shards_.fail_together();

@@ -43,6 +43,7 @@ void Application::greet() {
   Core& transport = environment_.transport;
   const Time now = transport.awake();
   if (!on_end_) return;
+  if (refusal_) return end(*refusal_);
   if (now >= deadline_) return end(timed_out());
   if (now - kGreetingInterval - options_.silence >= last_answer_) {
     return end(
@@ -54,6 +55,7 @@ void Application::greet() {
       options_.name,
       {.card = environment_.monitor.card(), .listed = options_.members.front(), .nics = own_nics(transport)},
       ticket_};
+  request.states_site = environment_.site_id != 0;
   if (!options_.trust_closed_ports) request.applicant.card.witness = {};
   std::vector<PeerId> ahead;
   for (int index = 0; index < std::ssize(contacts_); ++index) {
@@ -72,6 +74,14 @@ void Application::greet() {
 // The member is probed, so that its welcome can come in a reply, which passes NAT.
 void Application::on_answer(const JoinAnswer& answer, PeerId sender, const Address& asked) {
   const Time now = environment_.transport.awake();
+  if (answer.is_refused) {
+    refusal_.emplace(
+        ErrorCode::incompatible,
+        fmt::format("joining the group \"{}\" failed: {}. Set `site` on every rank or on none", options_.name,
+                    environment_.site_id != 0 ? "this process states a site, but its members do not"
+                                              : "its members state sites, but this process does not"));
+    return timer_.fire_by(now);
+  }
   if (answer.is_member || last_answer_ != kNever) last_answer_ = now;
   const auto contact = std::ranges::find(contacts_, asked, &Contact::address);
   if (contact == contacts_.end()) return;

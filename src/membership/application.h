@@ -41,6 +41,7 @@ class Application {
   std::vector<Contact> contacts_;  // The listed ones, and then those that it was referred to, in that order.
   Subscription subscription_;      // It gives the monitor their routes.
   Time last_answer_ = kNever;      // It is kept from a member's first answer on.
+  std::optional<Error> refusal_;
   DeadlineTimer timer_;
 };
 

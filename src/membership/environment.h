@@ -27,6 +27,7 @@ struct Environment {
   /// As in a Location.
   uint64_t host_id = 0;
   uint64_t nic_id = 0;
+  uint64_t site_id = 0;
   Duration queue_budget = Settings().queue_budget;
   ChunkPool chunks;
   Dealer* dealer = nullptr;  ///< Null in a simulation.

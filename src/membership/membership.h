@@ -53,6 +53,8 @@ class Membership : public Attendance {
   Output seats() { return std::as_writable_bytes(std::span(seats_)); }
   /// Call it once those are there. A rank that has joined may exit at once, so the join waits until that would be seen.
   bool may_join();
+  /// Whether this generation has come from a change.
+  bool has_charter() const { return has_charter_; }
   bool has_seats() const { return has_seats_; }
   bool has_joined() const { return roster_.has_joined; }
   void on_joined();

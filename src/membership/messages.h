@@ -66,10 +66,11 @@ struct JoinRequest {
   uint64_t ticket = 0;
   /// The members that it asked first. Programs add up the ranks' counts of applicants, so only one may count it.
   std::vector<PeerId> ahead;
+  bool states_site = false;
 
   static void fields(auto& self, auto& codec) {
     code_kind(codec, GreetingKind::request);
-    codec(self.name, self.applicant, self.ticket);
+    codec(self.name, self.applicant, self.ticket, self.states_site);
     code_list(codec, self.ahead, kMaxAhead);
     codec.require(self.name.size() <= kMaxGroupNameLength && self.applicant.text_size() == 0);
   }
@@ -79,10 +80,11 @@ struct JoinAnswer {
   uint64_t ticket = 0;
   bool is_member = false;
   std::optional<Profile> referral;  // Another member to ask, in case this one dies.
+  bool is_refused = false;          // Only one of the two states a site.
 
   static void fields(auto& self, auto& codec) {
     code_kind(codec, GreetingKind::answer);
-    codec(self.ticket, self.is_member, self.referral);
+    codec(self.ticket, self.is_member, self.referral, self.is_refused);
   }
 };
 

@@ -68,10 +68,12 @@ Blob Registry::on_greeting(PeerId sender, const Address& from, bool is_reply, By
   }
   const std::optional<JoinRequest> request = take_record<JoinRequest>(bytes);
   if (!request || request->applicant.card.id != sender || request->applicant.listed.port == 0) return {};
-  on_request(*request, from);
   const auto voter =
       std::ranges::find_if(voters_, [&](const auto& entry) { return entry.second.name == request->name; });
   const bool is_member = voter != voters_.end();
+  if (is_member && voter->second.states_site != request->states_site)
+    return encode(JoinAnswer{.ticket = request->ticket, .is_refused = true});
+  on_request(*request, from);
   return encode(JoinAnswer{request->ticket, is_member, is_member ? voter->second.refer() : std::nullopt});
 }
 

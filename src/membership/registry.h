@@ -22,6 +22,7 @@ class Registry {
     std::function<void(PeerId process, int sender)> on_probe = [](PeerId, int) {};
     std::optional<Voter> predecessor;
     std::function<void()> on_late_leaver;  // Of that one.
+    bool states_site = false;
   };
 
   struct ApplicantCallbacks {

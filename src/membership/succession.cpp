@@ -62,9 +62,10 @@ void Succession::enter(uint64_t id) {
   has_entered_ = true;
   charter_.id = id;
   environment_.lobby.registry().enter(
-      {id, roster_.rank}, {std::bind_front(&Succession::on_knowledge, this), roster_.name,
-                           std::bind_front(&Succession::referral, this), std::bind_front(&Succession::on_probe, this),
-                           predecessor(), std::bind_front(&Succession::on_late_leaver, this)});
+      {id, roster_.rank},
+      {std::bind_front(&Succession::on_knowledge, this), roster_.name, std::bind_front(&Succession::referral, this),
+       std::bind_front(&Succession::on_probe, this), predecessor(), std::bind_front(&Succession::on_late_leaver, this),
+       environment_.site_id != 0});
   if (predecessor()) on_late_leaver();
 }
 

@@ -76,6 +76,8 @@ struct BulkPlan {
   size_t budget = kNoBudget;
   /// Of this rank's flows to other hosts together. On no link should the job bid more than a ring's one flow would.
   FlowSplit split;
+  /// Unless it is zero, the flows to other sites have this part of that, so that a site's hosts together bid for one.
+  double crossing_part = 0;
   /// Those flows all send throughout the call. Otherwise each may need the whole NIC for a while.
   bool sends_side_by_side = false;
 

@@ -24,7 +24,7 @@ constexpr size_t kMaxPacedFlows = 64;
 constexpr double kMinPacedRoundTrips = 16;
 /// A longer path may jitter by more than the queue that such small bids hold, and they would yield to it.
 constexpr Duration kMaxPacedRoundTrip = std::chrono::milliseconds(1);
-/// A group knows no racks. It takes them to hold half of its hosts, but no more than this.
+/// A group without sites knows no racks. It takes them to hold half of its hosts, but no more than this.
 constexpr int kMostHostsInRack = 8;
 
 struct Block {
@@ -45,16 +45,18 @@ bool needs_budget(const PathModel& path, bool is_rate_stated, size_t flows_on_ni
 }
 
 /// Every host of a rack sends across its uplink, where a ring has one flow. So they divide one bid there.
-double bid_of_all_to_all(int hosts) {
-  const int in_rack = std::min(hosts / 2, kMostHostsInRack);
+double bid_of_all_to_all(const Topology& topology) {
+  const int hosts = topology.host_count();
+  const int in_rack =
+      topology.has_sites() ? static_cast<int>(topology.own_site().size()) : std::min(hosts / 2, kMostHostsInRack);
   return (hosts - 1.0) / (in_rack * (hosts - in_rack));
 }
 
 FlowSplit split_of_rank(const Signature& call, const Topology& topology) {
   if (call.kind == CallKind::scatter) return {};
   if (call.kind == CallKind::all_to_all)
-    return {1.0 / topology.ranks_on_nic(), bid_of_all_to_all(topology.host_count()) * topology.ranks_on_nic() /
-                                               static_cast<double>(topology.own_host().size())};
+    return {1.0 / topology.ranks_on_nic(),
+            bid_of_all_to_all(topology) * topology.ranks_on_nic() / static_cast<double>(topology.own_host().size())};
   // The flows of a gather all meet at the root's link.
   return {.bid = 1.0 / static_cast<double>(topology.size() - topology.hosts()[topology.host_of(call.root)].size())};
 }
@@ -136,7 +138,7 @@ void add_direct_steps(Plan& plan, const Topology& topology, Duration queue_budge
 
   // A budget only caps what the control law sends, and the flows open by the stated rate too.
   const uint32_t stated = topology.stated_megabits();
-  const PathModel path{topology.path().round_trip, stated > 0 ? stated : kUnstatedMegabits};
+  const PathModel path{topology.crossing().round_trip, stated > 0 ? stated : kUnstatedMegabits};
   std::array<double, kSizeClasses> sent{};
   const int senders = kind == CallKind::scatter ? 1 : topology.ranks_on_nic();
   size_t flows = 0;

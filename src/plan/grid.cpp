@@ -22,9 +22,17 @@ class Rows {
       for (const std::vector<int>& host : topology.hosts())
         firsts.push_back(firsts.back() + static_cast<int>(host.size()));
     }
-    for (const Partition& partition : shape.nesting) {
-      std::vector<int>& firsts = firsts_.emplace_back();
-      for (int row = 0; row <= partition.rows; ++row) firsts.push_back(partition.first_of(row));
+    const auto append = [this](const Partition& partition) {
+      for (int row = 0; row < partition.rows; ++row)
+        firsts_.back().push_back(firsts_.back().back() + partition.length_of(row));
+    };
+    for (size_t level = 0; level < shape.in_sites[0].size(); ++level) {
+      firsts_.emplace_back(1, 0);
+      for (const Nesting& site : shape.in_sites) append(site[level]);
+    }
+    for (const Partition& partition : shape.of_sites) {
+      firsts_.emplace_back(1, 0);
+      append(partition);
     }
   }
 
@@ -78,29 +86,56 @@ class Rows {
   std::vector<std::vector<int>> firsts_;  // By level and row, with one more at the end.
 };
 
-/// They are sorted by their targets in the first rows, level after level.
+/// Their numbers within a site are those of the largest site's hosts. For each further site these run on, so that they
+/// spread over the hosts of smaller sites too.
+std::vector<Rows::Block> blocks_without_owners(const Rows& rows, const Topology& topology, const GridShape& shape) {
+  const Nesting& model = shape.in_sites[topology.largest_site()];
+  const int lowest = shape.has_host_level ? 1 : 0;
+  const int top = lowest + static_cast<int>(model.size());
+  const int per_host = shape.has_host_level ? topology.most_on_a_host() : 1;
+  const int first_host = topology.host_of(topology.hosts_in_site(topology.largest_site())[0][0]);
+  std::vector<Rows::Block> blocks;
+  for (int site = 0; site < shape.items_with_blocks(shape.of_sites); ++site) {
+    const Rows::Block of_site = rows.block_at(rows.ranks_before(top, site));
+    for (int number = 0; number < shape.items_with_blocks(model) * per_host; ++number) {
+      Rows::Block block = rows.block_at(rows.ranks_before(lowest, first_host + number / per_host));
+      if (shape.has_host_level) block[0] = static_cast<int>(blocks.size());
+      for (int level = lowest; level < rows.levels(); ++level)
+        block[level] = level < top ? block[level] + site * model[level - lowest].items : of_site[level];
+      blocks.push_back(std::move(block));
+    }
+  }
+  return blocks;
+}
+
+/// They are sorted by their targets in the first rows of the largest site, level after level.
 std::vector<Rows::Block> make_blocks(const Rows& rows, const Topology& topology, const GridShape& shape) {
   std::vector<Rows::Block> blocks;
-  if (shape.has_owners || !shape.has_host_level) {
-    const int places = shape.has_owners ? topology.size() : shape.items_with_blocks();
-    for (int place = 0; place < places; ++place) blocks.push_back(rows.block_at(place));
-  } else {
-    for (int number = 0; number < shape.items_with_blocks() * topology.most_on_a_host(); ++number)
-      blocks.emplace_back(rows.block_at(rows.first(0, number / topology.most_on_a_host())))[0] = number;
+  if (!shape.has_owners) blocks = blocks_without_owners(rows, topology, shape);
+  for (int place = 0; shape.has_owners && place < topology.size(); ++place) blocks.push_back(rows.block_at(place));
+  const int first_rank = topology.hosts_in_site(topology.largest_site())[0][0];
+  const Rows::Block first =
+      rows.block_at(static_cast<int>(std::ranges::find(topology.order(), first_rank) - topology.order().begin()));
+  for (int level = rows.levels(); level-- > 0;) {
+    const int row = rows.row_of(level, first[level]);
+    std::ranges::stable_sort(blocks, {}, [&](const Rows::Block& block) { return rows.target(level, row, block); });
   }
-  for (int level = rows.levels(); level-- > 0;)
-    std::ranges::stable_sort(blocks, {}, [&](const Rows::Block& block) { return rows.target(level, 0, block); });
   return blocks;
 }
 
 }  // namespace
 
 // The member of a row that holds the most blocks sends each of them to all the others.
-int GridShape::items_with_blocks() const {
-  const Partition& level = nesting.front();
+int GridShape::items_with_blocks(const Nesting& of) const {
+  if (of.empty()) return 1;
+  const Partition& level = of.front();
   const int fewer = level.items - level.items % level.length_of(level.rows - 1);
   const bool is_more_even = level.most_sent(fewer) * level.items < level.most_sent(level.items) * fewer;
   return !has_owners && is_more_even ? fewer : level.items;
+}
+
+int GridShape::hosts_with_blocks(const Topology& topology) const {
+  return items_with_blocks(in_sites[topology.largest_site()]) * items_with_blocks(of_sites);
 }
 
 Grid::Grid(const Topology& topology, const GridShape& shape) {

@@ -10,12 +10,16 @@ namespace taketurns::collective {
 
 struct GridShape {
   auto operator<=>(const GridShape&) const = default;
-  /// How many of the nesting's items have blocks. Without owners, the last few have none if the rest deal more evenly.
-  int items_with_blocks() const;
+  /// How many of a nesting's items have blocks. Without owners, the last few have none if the rest deal more evenly.
+  int items_with_blocks(const Nesting& of) const;
+  /// Without owners, there are as many blocks for each host of the largest site as there are sites, so that every site
+  /// gets an equal part. This is their number for each rank of a host.
+  int hosts_with_blocks(const Topology& topology) const;
 
-  /// With this, the first level's rows are the hosts. Without it, `nesting` begins with all the ranks, host after host.
+  /// With this, the first level's rows are the hosts. Without it, the next begins with all the ranks, in their order.
   bool has_host_level = false;
-  Nesting nesting;
+  std::vector<Nesting> in_sites;  // For each site's hosts. All have as many levels.
+  Nesting of_sites;               // It is empty for a single site.
   /// Whether each block must end up on a given rank. Otherwise there are as many for each host, whatever its ranks.
   bool has_owners = false;
   /// Whether a host's ranks handle their blocks in parts, one for each hop of a ring on the next level.

@@ -23,6 +23,8 @@ constexpr int kLongestDirectRowInHost = 8;
 /// A call is cut into up to so many segments, as long as a host still sends this much for each in its first hop.
 constexpr size_t kLeastHopOfSegment = 64'000;
 constexpr size_t kSegmentsForOverlap = 4;
+/// The way between sites idles while the first segment is reduced and the last is gathered, so there are more.
+constexpr size_t kSegmentsWithSites = 16;
 /// In chunks. Within one host a chunk should still be in the cache when it is passed on. Across a network, the window
 /// must not limit the bytes in flight.
 constexpr size_t kWindowInHost = 2;
@@ -43,10 +45,10 @@ Nesting nest_for_gather(int hosts) {
 }
 
 /// A ring leaves each rack once, so the first rows are as long as a ring can afford to be. The other levels then carry
-/// only a small part of the bytes.
+/// only a small part of the bytes. But a few hosts stand in one row, which is a single ring if the path turns out slow.
 Nesting nest_hosts(int hosts, size_t size, const PathModel& path, bool is_gather) {
   const uint64_t longest_ring = size / (kRingMargin * path.bytes_per_hop());
-  if (std::cmp_greater_equal(longest_ring, hosts)) return {{hosts, 1}};
+  if (hosts <= kLongestRow || std::cmp_greater_equal(longest_ring, hosts)) return {{hosts, 1}};
   if (longest_ring < kShortestRing) return is_gather ? nest_for_gather(hosts) : nest(hosts, kLongestRow);
   const Partition rings{hosts, divide_up(hosts, static_cast<int>(longest_ring))};
   Nesting nesting = nest(rings.rows, kLongestRow);
@@ -62,11 +64,22 @@ size_t least_segments(const Plan& plan, size_t blocks) {
   return divide_up(largest, kChunkSize);
 }
 
+/// Smaller sites get further levels with a single member.
+std::vector<Nesting> nest_sites(const Topology& topology, size_t size, const PathModel& path, bool is_gather) {
+  std::vector<Nesting> sites;
+  sites.reserve(topology.site_count());
+  for (int site = 0; site < topology.site_count(); ++site)
+    sites.push_back(nest_hosts(static_cast<int>(topology.hosts_in_site(site).size()), size, path, is_gather));
+  const size_t levels = std::ranges::max(sites, {}, &Nesting::size).size();
+  for (Nesting& site : sites) site.resize(levels, {1, 1});
+  return sites;
+}
+
 // A direct gather reads each block from memory only once.
 GridRoute route_within_host(const Plan& plan, int ranks) {
   // GCC 12 destroys a nested aggregate's members twice if a later initializer throws, so these are assignments.
   GridRoute route{};
-  route.shape.nesting = {{ranks, 1}};
+  route.shape.in_sites = {{{ranks, 1}}};
   route.is_ring = {plan.call.kind != CallKind::all_gather || ranks > kLongestDirectRowInHost};
   route.segments = least_segments(plan, ranks);
   route.window = route.batch = kWindowInHost;
@@ -77,7 +90,9 @@ GridRoute route_within_host(const Plan& plan, int ranks) {
 
 uint64_t GridRoute::hash() const {
   uint64_t hash = extend_hash(0, shape.has_host_level, shape.has_owners, shape.feeds_ring, shape.has_gateways);
-  for (const Partition& level : shape.nesting) hash = extend_hash(hash, level.items, level.rows);
+  for (const Nesting& site : shape.in_sites) {
+    for (const Partition& level : site) hash = extend_hash(hash, level.items, level.rows);
+  }
   for (const bool each : is_ring) hash = extend_hash(hash, each);
   return extend_hash(hash, segments, window, batch);
 }
@@ -89,29 +104,45 @@ GridRoute choose_route(const Plan& plan, const Topology& topology) {
   const size_t per_host = topology.most_on_a_host();
   const PathModel path = topology.path(plan.megabits);
   const bool is_gather = plan.kernel == nullptr;
-  GridRoute route{{.has_host_level = per_host > 1,
-                   .nesting = nest_hosts(hosts, size, is_gather ? path : kNominalPath, is_gather),
-                   .has_owners = plan.call.kind != CallKind::all_reduce}};
-  size_t bytes = size;
-  for (const Partition& level : route.shape.nesting) {
-    bytes /= level.longest();
-    route.is_ring.push_back(100 * bytes >= kLeastRingMarginInPercent * path.bytes_per_hop() ||
-                            level.longest() > kLongestDirectRow);
-  }
-  const bool starts_with_ring = route.is_ring.front();
-  route.shape.feeds_ring = route.shape.has_host_level && starts_with_ring;
-  if (route.shape.has_host_level) {
-    route.is_ring.insert(route.is_ring.begin(), topology.most_on_a_host() > kLongestDirectRow);
-    route.shape.has_gateways = !route.is_ring[0] && topology.suits_gateways(plan.megabits);
-  }
+  GridRoute route{};
+  GridShape& shape = route.shape;
+  shape.has_host_level = per_host > 1;
+  shape.in_sites = nest_sites(topology, size, is_gather ? path : kNominalPath, is_gather);
+  shape.of_sites = nest(topology.site_count(), kLongestRow);
+  shape.has_owners = plan.call.kind != CallKind::all_reduce;
+  const Nesting& largest = shape.in_sites[topology.largest_site()];
 
   const size_t first_hop =
-      size /
-      (size >= kShortestRing * kRingMargin * kNominalPath.bytes_per_hop() ? route.shape.nesting.front().longest() : 4);
-  route.segments = std::max(least_segments(plan, route.shape.items_with_blocks() * per_host),
-                            std::min(first_hop / kLeastHopOfSegment, kSegmentsForOverlap));
+      size / (size >= kShortestRing * kRingMargin * kNominalPath.bytes_per_hop() ? largest.front().longest() : 4);
+  route.segments = std::max(
+      least_segments(plan, shape.hosts_with_blocks(topology) * per_host),
+      std::min(first_hop / kLeastHopOfSegment, topology.has_sites() ? kSegmentsWithSites : kSegmentsForOverlap));
+
+  size_t bytes = size;
+  size_t busy_window = 1;  // The least that keeps every ring busy.
+  const auto add_level = [&](const Partition& level, const PathModel& way, bool may_be_ring) {
+    bytes /= level.longest();
+    const bool is_ring = may_be_ring && 100 * bytes >= kLeastRingMarginInPercent * way.bytes_per_hop();
+    route.is_ring.push_back(is_ring || level.longest() > kLongestDirectRow);
+    if (route.is_ring.back())
+      busy_window = std::max(busy_window, 2 + kRingMargin * way.bytes_per_hop() * route.segments / (bytes + 1));
+  };
+  for (const Partition& level : largest) add_level(level, path, true);
+  // Each pair of distant sites may have a path of its own, and a ring would cross them one after another.
+  for (const Partition& level : shape.of_sites)
+    add_level(level, topology.crossing(plan.megabits), !topology.crossing().is_long());
+
+  const bool starts_with_ring = route.is_ring.front();
+  shape.feeds_ring = shape.has_host_level && starts_with_ring;
+  if (shape.has_host_level) {
+    route.is_ring.insert(route.is_ring.begin(), topology.most_on_a_host() > kLongestDirectRow);
+    shape.has_gateways = !route.is_ring[0] && topology.suits_gateways(plan.megabits);
+  }
   route.batch = kWindowBetweenHosts;
-  route.window = starts_with_ring ? std::max(kWindowBetweenHosts / per_host, kSegmentsForOverlap) : 1;
+  // A window leaves its site only in its ring's last hop.
+  route.window = topology.has_sites() ? busy_window
+                 : starts_with_ring   ? std::max(kWindowBetweenHosts / per_host, kSegmentsForOverlap)
+                                      : 1;
   return route;
 }
 

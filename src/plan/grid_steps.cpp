@@ -276,6 +276,7 @@ void add_grid_steps(Plan& plan, const Topology& topology, const GridRoute& route
   const auto leaves_host = [&](int rank) { return !route.shape.has_gateways || topology.gateway_of(rank) == rank; };
   const double on_nic = route.shape.has_gateways ? 1 : topology.ranks_on_nic();
   bulk.split = {1 / on_nic, on_nic / static_cast<double>(std::ranges::count_if(topology.own_host(), leaves_host))};
+  if (topology.has_sites()) bulk.crossing_part = 1.0 / static_cast<double>(topology.own_site().size());
 }
 
 }  // namespace taketurns::collective

@@ -22,7 +22,7 @@ int peers_at_once(size_t size, int most) {
 }
 
 int most_peers(const Plan& plan, const Topology& topology) {
-  return plan.kernel == nullptr && topology.path().is_long() ? kMaxPeersOnLongPath : kMaxPeers;
+  return plan.kernel == nullptr && topology.crossing().is_long() ? kMaxPeersOnLongPath : kMaxPeers;
 }
 
 void send(Steps& steps, int peer, Input data) { steps.push_back({Step::Kind::send, peer, data.size(), data.data()}); }
@@ -69,7 +69,8 @@ Input add_up(Steps& steps, const Topology& topology, std::span<const Term> terms
 
 /// How every rank comes to know the data of all. Each host's first rank collects its host's. Those leaders then stand
 /// in nested rows, and on each level every leader learns what the other members of its row know. Last, they tell their
-/// hosts. In a small group, or within one host, every rank is a leader.
+/// hosts. In a small group, or within one host, every rank is a leader. If there are sites, each has one leader, which
+/// collects and tells along a tree.
 struct Exchange {
   struct Round {
     std::vector<int> recipients;  // Of what this rank knows so far.
@@ -77,6 +78,32 @@ struct Exchange {
   };
 
   Exchange(const Topology& topology, size_t size, int most_peers) : own{topology.rank(), 1, topology.place()} {
+    topology.has_sites() ? lead_by_sites(topology, size, most_peers) : lead_by_hosts(topology, size, most_peers);
+  }
+
+  void lead_by_sites(const Topology& topology, size_t size, int most_peers) {
+    const TreeNode node = TreeNode::in_site(topology, peers_at_once(size, kMaxPeers), kMaxPeers);
+    Round in_site{.terms = {own}};
+    for (const TreeNode::Child& child : node.children) {
+      const Term last = in_site.terms.back();
+      in_site.terms.push_back({tells.emplace_back(child.rank), child.ranks, last.first + last.ranks});
+    }
+    if (!tells.empty()) rounds.push_back(std::move(in_site));
+    if (node.parent != TreeNode::kNone) {
+      told_by = node.parent;
+      rounds.push_back({.recipients = {node.parent}});
+      return;
+    }
+    const std::vector<int>& order = topology.order();
+    std::vector<int> leaders{0};
+    for (int place = 1; place <= topology.size(); ++place) {
+      if (place == topology.size() || topology.site_of(order[place]) != topology.site_of(order[place - 1]))
+        leaders.push_back(place);
+    }
+    add_rounds(order, leaders, topology.site_of(topology.rank()), peers_at_once(size, most_peers) + 1);
+  }
+
+  void lead_by_hosts(const Topology& topology, size_t size, int most_peers) {
     const std::vector<int>& order = topology.order();
     const bool is_on_one_host = topology.host_count() == 1;
     const bool all_lead =
@@ -174,7 +201,7 @@ void all_gather(Plan& plan, const Topology& topology) {
 // In a small group, sending each block straight to its rank takes hardly more messages than an all-reduce does.
 void reduce_scatter(Plan& plan, const Topology& topology) {
   const Output output = plan.outputs[0];
-  if (topology.size() - 1 <= kMaxPeersOnLongPath &&
+  if (topology.size() - 1 <= kMaxPeersOnLongPath && !topology.has_sites() &&
       (topology.host_count() == 1 || plan.call.size * topology.most_on_a_host() <= kMaxRoundBytes)) {
     std::vector<Term> terms{{topology.rank(), 1}};
     for (int distance = 1; distance < topology.size(); ++distance) {
@@ -198,8 +225,8 @@ void reduce_scatter(Plan& plan, const Topology& topology) {
 }
 
 void follow_tree(Plan& plan, const Topology& topology) {
-  const TreeNode node(topology, plan.call.root,
-                      {.radix = peers_at_once(plan.call.size, most_peers(plan, topology)), .radix_in_host = 3});
+  const int radix = peers_at_once(plan.call.size, most_peers(plan, topology));
+  const TreeNode node(topology, plan.call.root, {.radix = radix, .radix_in_host = 3, .radix_of_sites = radix});
   Input data = plan.inputs.empty() ? plan.outputs[0] : plan.inputs[0];
   const bool is_root = node.parent == TreeNode::kNone;
   if (plan.call.kind == CallKind::broadcast) {

@@ -17,6 +17,7 @@ struct Subtree {
 struct Links {
   int parent = TreeNode::kNone;
   std::vector<Subtree> children;
+  int depth = 0;
 };
 
 template <class Split>
@@ -26,12 +27,13 @@ Links find_links(int node, int nodes, Split children_of) {
     links.children = children_of(tree);
     if (tree.top == node) return links;
     links.parent = tree.top;
+    ++links.depth;
     tree = *std::ranges::find_if(links.children, [node](const Subtree& child) { return node < child.end; });
   }
 }
 
 Links plain_links(int node, int nodes, int radix) {
-  if (radix == 1) return {node - 1, std::vector(node + 1 < nodes ? 1 : 0, Subtree{node + 1, node + 1, nodes})};
+  if (radix == 1) return {node - 1, std::vector(node + 1 < nodes ? 1 : 0, Subtree{node + 1, node + 1, nodes}), node};
   return find_links(node, nodes, [radix](const Subtree& tree) {
     const int below = tree.end - tree.top - 1;
     const Partition parts{below, std::min(radix, below)};
@@ -56,47 +58,101 @@ Links twin_links(int node, int nodes) {
   });
 }
 
+/// The hosts of one site as the nodes of its tree. Sites are numbered from the root's zero.
+class SiteTree {
+ public:
+  SiteTree(const Topology& topology, int root, const TreeShape& shape, int number)
+      : shape_(shape),
+        root_(root),
+        hosts_(topology.hosts_in_site((topology.site_of(root) + number) % topology.site_count())),
+        top_(number == 0 ? static_cast<int>(&topology.hosts()[topology.host_of(root)] - hosts_.data())
+                         : shape.crossing.value_or(0)),
+        exit_(shape.crossing ? size() - 1 - (number == 0 ? *shape.crossing % size() : 0) : 0) {}
+
+  int size() const { return static_cast<int>(hosts_.size()); }
+  /// The node that deals with the sites below.
+  int exit() const { return exit_; }
+  Links links(int node) const {
+    return shape_.kind == TreeShape::Kind::plain ? plain_links(node, size(), shape_.radix) : twin_links(node, size());
+  }
+
+  const std::vector<int>& ranks_at(int node) const {
+    const int shift = shape_.kind == TreeShape::Kind::second_twin ? 1 : 0;
+    return hosts_[(top_ + (node == 0 ? 0 : (node - 1 + shift) % (size() - 1) + 1)) % size()];
+  }
+  int ranks_in(int begin, int end) const {
+    int ranks = 0;
+    for (int node = begin; node < end; ++node) ranks += static_cast<int>(ranks_at(node).size());
+    return ranks;
+  }
+  /// A host's places begin at the root, or else at its first rank.
+  int rank_at(int node, int place) const {
+    const std::vector<int>& ranks = ranks_at(node);
+    return ranks[(std::ranges::find(ranks, root_) - ranks.begin() + place) % ranks.size()];
+  }
+  int relay_at(int node) const { return rank_at(node, shape_.has_relays && rank_at(node, 0) != root_ ? 1 : 0); }
+
+ private:
+  const TreeShape& shape_;
+  int root_;
+  std::span<const std::vector<int>> hosts_;
+  int top_;
+  int exit_;
+};
+
 }  // namespace
 
 TreeNode::TreeNode(const Topology& topology, int root, const TreeShape& shape) {
-  const int hosts = topology.host_count();
-  const int shift = shape.kind == TreeShape::Kind::second_twin ? 1 : 0;
-  const auto ranks_at = [&](int node) -> const std::vector<int>& {
-    const int after_root = node == 0 ? 0 : (node - 1 + shift) % (hosts - 1) + 1;
-    return topology.hosts()[(topology.host_of(root) + after_root) % hosts];
+  const int sites = shape.radix_of_sites > 0 ? topology.site_count() : 1;
+  const auto tree_of = [&](int site) { return SiteTree(topology, root, shape, site); };
+  const auto links_of = [&](int site) { return plain_links(site, sites, std::max(shape.radix_of_sites, 1)); };
+  const auto ranks_in_sites = [&](const Subtree& subtree) {
+    int ranks = 0;
+    for (int site = subtree.begin; site < subtree.end; ++site) ranks += tree_of(site).ranks_in(0, tree_of(site).size());
+    return ranks;
   };
-  const auto index_of = [](const std::vector<int>& ranks, int rank) {
-    return static_cast<int>(std::ranges::find(ranks, rank) - ranks.begin());
-  };
-  const auto first_at = [&](int node) { return node == 0 ? index_of(ranks_at(0), root) : 0; };
-  const auto rank_at = [&](int node, int place) {
-    return ranks_at(node)[(first_at(node) + place) % ranks_at(node).size()];
-  };
-  const auto relay_at = [&](int node) { return rank_at(node, shape.has_relays && node != 0 ? 1 : 0); };
 
+  const int site = (topology.site_of(topology.rank()) - topology.site_of(root) + sites) % sites;
+  const SiteTree tree = tree_of(site);
   int node = 0;
-  while (&ranks_at(node) != &topology.own_host()) ++node;
-  const Links between =
-      shape.kind == TreeShape::Kind::plain ? plain_links(node, hosts, shape.radix) : twin_links(node, hosts);
-  const auto count = static_cast<int>(topology.own_host().size());
-  const int place = (index_of(topology.own_host(), topology.rank()) - first_at(node) + count) % count;
-  const Links within = plain_links(place, count, shape.radix_in_host);
+  while (&tree.ranks_at(node) != &topology.own_host()) ++node;
+  int place = 0;
+  while (tree.rank_at(node, place) != topology.rank()) ++place;
+  const Links across = links_of(site);
+  const Links between = tree.links(node);
+  const Links within = plain_links(place, static_cast<int>(topology.own_host().size()), shape.radix_in_host);
 
   if (within.parent != kNone) {
-    parent = rank_at(node, within.parent);
+    parent = tree.rank_at(node, within.parent);
   } else if (between.parent != kNone) {
-    parent = relay_at(between.parent);
+    parent = tree.relay_at(between.parent);
+  } else if (across.parent != kNone) {
+    parent = tree_of(across.parent).relay_at(tree_of(across.parent).exit());
   }
-  for (const Subtree& child : within.children) children.push_back({rank_at(node, child.top), child.end - child.begin});
-  for (const Subtree& child : between.children) {
-    int ranks = 0;
-    for (int below = child.begin; below < child.end; ++below) ranks += static_cast<int>(ranks_at(below).size());
-    if (topology.rank() == relay_at(node)) {
-      children.push_back({rank_at(child.top, 0), ranks});
+  depth = between.depth;
+  for (int above = across.parent; above != kNone; above = links_of(above).parent)
+    depth += tree_of(above).links(tree_of(above).exit()).depth + 1;
+
+  for (const Subtree& child : within.children)
+    children.push_back({tree.rank_at(node, child.top), child.end - child.begin});
+  const auto add_remote = [&](int rank, int ranks) {
+    if (topology.rank() == tree.relay_at(node)) {
+      children.push_back({rank, ranks});
     } else if (place == 0) {
-      std::ranges::find(children, relay_at(node), &Child::rank)->ranks += ranks;
+      std::ranges::find(children, tree.relay_at(node), &Child::rank)->ranks += ranks;
     }
+  };
+  const int beyond = across.children.empty() ? 0 : ranks_in_sites({site, site + 1, across.children.back().end});
+  for (const Subtree& child : between.children) {
+    const bool has_exit = child.begin <= tree.exit() && tree.exit() < child.end;
+    add_remote(tree.rank_at(child.top, 0), tree.ranks_in(child.begin, child.end) + (has_exit ? beyond : 0));
   }
+  if (node != tree.exit()) return;
+  for (const Subtree& child : across.children) add_remote(tree_of(child.top).rank_at(0, 0), ranks_in_sites(child));
+}
+
+TreeNode TreeNode::in_site(const Topology& topology, int radix, int radix_in_host) {
+  return {topology, topology.own_site()[0][0], {.radix = radix, .radix_in_host = radix_in_host, .radix_of_sites = 0}};
 }
 
 int tree_depth(int nodes, int radix) {

@@ -11,7 +11,8 @@ struct TreeRoute {
 
   std::vector<TreeShape> trees;  // They carry the chunks in rotation.
   size_t chunk = kChunkSize;
-  uint64_t cost = 0;  // Its time, as the bytes that a NIC would send meanwhile.
+  uint64_t cost = 0;     // Its time, as the bytes that a NIC would send meanwhile.
+  size_t crossings = 1;  // So many pairs of hosts share the way between two sites.
 };
 
 TreeRoute choose_trees(const Plan& plan, const Topology& topology);

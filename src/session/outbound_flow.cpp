@@ -88,13 +88,6 @@ FlowStatistics OutboundFlow::statistics() const {
   return statistics;
 }
 
-std::optional<FlowStatistics> OutboundFlow::udp_path() const {
-  if (!udp_ || !peer()) return std::nullopt;
-  FlowStatistics path{.peer = *peer()};
-  udp_->describe_path(path);
-  return path;
-}
-
 bool OutboundFlow::is_unanswered() const {
   return !session_ || session_->unanswered_for() > StreamEnd::kStallAfter / 2;
 }

@@ -42,8 +42,8 @@ class OutboundFlow final : public StreamFlow {
   Handshake& handshake() { return peer_key_ ? peer_key_->handshake : context_.handshake; }
   /// It reads every stream, and the next two read none.
   FlowStatistics statistics() const;
-  /// As Core::udp_paths().
-  std::optional<FlowStatistics> udp_path() const;
+  /// As Core::path_to().
+  std::optional<UdpPath> udp_path() const { return udp_ ? udp_->udp_path() : std::nullopt; }
   bool is_unanswered() const;
   void measure(int change, Bytes delivered) override;
   /// Reading the streams takes time in proportion to their number.

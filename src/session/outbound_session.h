@@ -7,6 +7,7 @@
 #include "path/rail_set.h"
 #include "path/reply_mark.h"
 #include "platform/traffic_class.h"
+#include "platform/udp_path.h"
 #include "session/batch_writer.h"
 #include "session/flow_session.h"
 #include "stream/outbox_table.h"
@@ -52,7 +53,12 @@ class OutboundSession final : public FlowSession,
   Duration blocked_for(const LostData& lost) const override;
   const FlowControl& control() const { return control_; }
   void describe(FlowStatistics& statistics) const override;
-  void describe_path(FlowStatistics& statistics) const { control_.describe(statistics); }
+  std::optional<UdpPath> udp_path() const {
+    if (!control_.path().has_samples()) return std::nullopt;
+    FlowStatistics flow;
+    control_.describe(flow);
+    return UdpPath{flow.round_trip, control_.path().least_round_trip(), flow.nic_rate};
+  }
   std::string_view guard_state() const override { return control_.status().guard; }
   std::optional<std::string_view> broken_invariant() const;
 

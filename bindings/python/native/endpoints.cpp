@@ -57,8 +57,8 @@ Endpoint* open_endpoint(EndpointOptions options, const std::optional<std::filesy
   return new Endpoint(options);
 }
 
-GroupEndpoint* open_group_endpoint(EndpointOptions options, int shards) {
-  return new GroupEndpoint({std::move(options), shards});
+GroupEndpoint* open_group_endpoint(EndpointOptions options, int shards, const std::string& site) {
+  return new GroupEndpoint({std::move(options), shards, site});
 }
 
 /// Takes the arguments of `read_options`, and then any of `open`'s own.
@@ -212,7 +212,7 @@ void bind_endpoints(py::module_& module) {
       "Closes its streams, and frees the port and the state folder.");
 
   endpoint_class<GroupEndpoint>(module, "GroupEndpoint", "A process's place on the network, which its groups share.",
-                                &open_group_endpoint, "listen"_a, "shards"_a = 0);
+                                &open_group_endpoint, "listen"_a, "shards"_a = 0, "site"_a = "");
 }
 
 }  // namespace taketurns::python

@@ -202,6 +202,7 @@ class GroupEndpoint(_AnyEndpoint):
         own_class: bool = ...,
         interfaces: str = ...,
         shards: int = ...,
+        site: str = ...,
     ) -> None: ...
 
 class Operation:

@@ -27,6 +27,7 @@ class Options:
     dscp: int | None = None
     own_class: bool | None = None
     shards: int | None = None
+    site: str | None = None  # Any name for this rank's data centre or rack.
 
     def over(self, inherited: Options) -> Options:
         """These options, with those that they do not name taken from `inherited`."""

@@ -72,6 +72,7 @@ inline std::string check_record(const std::deque<Career>& careers) {
 struct Conditions {
   int nics = 1;
   int ranks_per_name = 0;  // With this, the ranks are listed by name, so many under each.
+  SimulatedSites sites;
 };
 
 class ElasticJob : public SimulatedJob {
@@ -80,7 +81,8 @@ class ElasticJob : public SimulatedJob {
 
   explicit ElasticJob(int size, uint64_t seed = 1, Duration silence = kSilence, bool tcp_passes = true,
                       const Conditions& cluster = {})
-      : SimulatedJob(size, seed, {.timeout = 5 * silence, .silence = silence}, tcp_passes, 0, cluster.nics),
+      : SimulatedJob(size, seed, {.timeout = 5 * silence, .silence = silence}, tcp_passes, 0, cluster.nics,
+                     cluster.sites),
         latest_(size) {
     if (const int each = cluster.ranks_per_name; each > 0) {
       for (int host = 0; host < size; ++host) {

@@ -20,6 +20,41 @@ TEST(Grow, AReplacementJoinsThroughAnyMember) {
   }
 }
 
+// The newcomer takes the last rank, so the sites no longer alternate.
+TEST(Grow, EveryGenerationKeepsToItsSites) {
+  for (const bool are_stated : {false, true}) {
+    ElasticJob job(7, 1, ElasticJob::kSilence, true, {.sites = {2, are_stated, are_stated ? 0ms : 20ms}});
+    job.count = 250'000;
+    const auto copies_each_way = [&job] {
+      job.pass(5s);
+      const auto before = std::pair(job.crossed_bytes(), job.career(1).stays.back().succeeded);
+      job.pass(3s);
+      const uint64_t sums = job.career(1).stays.back().succeeded - before.second;
+      return static_cast<double>(job.crossed_bytes() - before.first) / static_cast<double>(2 * sums * 4 * job.count);
+    };
+    EXPECT_LT(copies_each_way(), 1.2);
+    job.kill(2);
+    EXPECT_LT(copies_each_way(), 1.2);
+    job.join(2, 3);
+    EXPECT_LT(copies_each_way(), 1.2);
+    expect_one_group(job, all_but(7, {}));
+  }
+}
+
+TEST(Grow, ANewcomerIsRefusedUnlessItStatesASiteAsTheMembersDo) {
+  for (const bool are_stated : {false, true}) {
+    ElasticJob job(5, 1, ElasticJob::kSilence, true, {.sites = {2, are_stated}});
+    job.pass(1s);
+    job.kill(2);
+    job.stated_site = [are_stated](int) { return are_stated ? 0 : 1; };
+    job.join(2, 3);
+    job.pass(3s);
+    ASSERT_TRUE(job.career(2).error);
+    EXPECT_THAT(job.career(2).error->what(), HasSubstr("Set `site` on every rank or on none"));
+    expect_one_group(job, all_but(5, {2}));
+  }
+}
+
 TEST(Grow, AGroupOfOneGrowsBySeveral) {
   ElasticJob job(4);
   job.pass(1s);

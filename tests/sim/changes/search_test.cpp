@@ -49,12 +49,12 @@ std::string history_of(const ElasticJob& job) {
 class Storm {
  public:
   /// With `only_kills`, every process that is not killed must go on. A `harsh` storm has further kinds of fault.
-  Storm(uint64_t seed, bool only_kills, bool is_harsh)
+  Storm(uint64_t seed, bool only_kills, bool is_harsh, const SimulatedSites& sites = {})
       : random_(seed),
         only_kills_(only_kills),
         is_harsh_(is_harsh),
         job(2 + pick(random_.chance(0.2) ? 14 : 6), seed, ElasticJob::kSilence, only_kills || random_.chance(0.8),
-            is_harsh ? Conditions{2, 1 + static_cast<int>(seed % 3)} : Conditions()) {
+            is_harsh ? Conditions{2, 1 + static_cast<int>(seed % 3)} : Conditions{.sites = sites}) {
     job.count = random_.chance(0.2) ? 20'000 : 16;
     job.pause = 200ms;
     job.pass(1s);
@@ -161,11 +161,13 @@ using ChangeSearch = testing::TestWithParam<int>;
 
 uint64_t first_seed(int shard) { return kSeedsPerShard * (uint64_t{kShards} * GTEST_FLAG_GET(random_seed) + shard); }
 
-void check_storms(uint64_t first, bool is_harsh) {
+void check_storms(uint64_t first, bool is_harsh, bool has_sites = false) {
   uint64_t changed = 0;
   for (uint64_t seed = first; seed < first + kSeedsPerShard && !testing::Test::HasFailure(); ++seed) {
     const bool only_kills = seed % 4 == 0;
-    const Storm storm(seed, only_kills, is_harsh);
+    const Storm storm(
+        seed, only_kills, is_harsh,
+        has_sites ? SimulatedSites{2 + static_cast<int>(seed / 4 % 2), seed % 3 == 0, 12ms} : SimulatedSites());
     const ElasticJob& job = storm.job;
     SCOPED_TRACE(fmt::format("seed {}, loss {}, TCP {}\n{}", seed, job.loss, job.tcp.passes, storm.history()));
     ASSERT_EQ(check_record(job.careers), "");
@@ -194,6 +196,8 @@ void check_storms(uint64_t first, bool is_harsh) {
 TEST_P(ChangeSearch, SurvivorsAgreeAndGoOnAndTheOthersAreTold) { check_storms(first_seed(GetParam()), false); }
 
 TEST_P(ChangeSearch, SoTheyDoOnADamagedClusterWithFalseDeaths) { check_storms(first_seed(GetParam()), true); }
+
+TEST_P(ChangeSearch, SoTheyDoAtSeveralSites) { check_storms(first_seed(GetParam()), false, true); }
 
 // A quorum is always alive here, so no change may wait for its timeout.
 TEST_P(ChangeSearch, TheFaultsOfOneHostExcludeNoOther) {

@@ -22,6 +22,8 @@ struct ClusterOptions {
   Bytes mtu{9000};
   double loss = 0;
   Rate uplink_rate = Rate::bits_per_second(25e9);  // Between each rack and the spine.
+  Duration crossing{};                             // What a round trip between two racks takes longer.
+  bool states_sites = false;                       // Each rank names its rack.
   sim::SharedMemoryOptions memory;
   Policy policy = Policy::taketurns;
   uint64_t seed = 1;
@@ -65,7 +67,8 @@ class Cluster {
  public:
   /// One process with one group. A failure of the group is thrown out of the event queue.
   struct Rank {
-    Rank(Core& core, sim::Host& own_host, const GroupOptions& options, uint64_t machine, Duration queue_budget)
+    Rank(Core& core, sim::Host& own_host, const GroupOptions& options, uint64_t machine, uint64_t site,
+         Duration queue_budget)
         : host(own_host),
           planner(options.rank, options.members),
           monitor(core, host.id() + 1),
@@ -74,6 +77,7 @@ class Cluster {
                       .was_refused = [](const Address&, Time) { return false; },
                       .host_id = machine + 1,
                       .nic_id = 1,
+                      .site_id = site,
                       .queue_budget = queue_budget},
           communicator(environment, options,
                        {[](const Error& error) { throw std::runtime_error(error.what()); }, [](int, const Error&) {}}) {
@@ -98,7 +102,8 @@ class Cluster {
 
   /// Returns the machine's number. Its ranks share memory and one NIC.
   int add_machine(size_t rack = 0) {
-    while (uplinks_.size() <= rack) uplinks_.push_back(add_cable(options_.uplink_rate, options_.buffer, 1us));
+    while (uplinks_.size() <= rack)
+      uplinks_.push_back(add_cable(options_.uplink_rate, options_.buffer, 1us + options_.crossing / 4));
     machines_.push_back({rack, add_cable(options_.nic_rate, kNicQueue, options_.round_trip / 4)});
     return static_cast<int>(machines_.size()) - 1;
   }
@@ -122,8 +127,9 @@ class Cluster {
       process.settings = {.policy = options_.policy, .mtu = options_.mtu, .queue_budget = options_.buffer};
       process.local_peers = &memories_[host.id()];
       process.make_application = [&](Transport& transport) {
-        auto rank =
-            std::make_shared<Rank>(dynamic_cast<Core&>(transport), host, group, placement[group.rank], options_.buffer);
+        auto rank = std::make_shared<Rank>(dynamic_cast<Core&>(transport), host, group, placement[group.rank],
+                                           options_.states_sites ? 1 + machines_[placement[group.rank]].rack : 0,
+                                           options_.buffer);
         job.push_back(rank.get());
         return rank;
       };

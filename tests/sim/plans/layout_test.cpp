@@ -14,8 +14,7 @@ INSTANTIATE_TEST_SUITE_P(Plans, EveryCall, testing::ValuesIn(CheckedCall::kNames
                          [](const auto& each) { return each.param; });
 
 TEST_P(EveryCall, GivesTheRightAnswer) {
-  for_seeds(40, [](Random& random) {
-    const std::vector<int> placement = random_placement(random);
+  for_placements(40, [](const std::vector<int>& placement, Random& random) {
     CheckedCall call(GetParam(), random_size(random), static_cast<int>(placement.size()), random);
     call.prepare();
     PaperGroup(placement, kPaths[random.below(kPaths.size())], std::bind_front(&CheckedCall::plan, &call)).run(random);
@@ -55,8 +54,7 @@ struct UnevenBlocks {
 };
 
 TEST(Plans, ReduceScatterAndAllGatherTakeUnevenBlocksInPlace) {
-  for_seeds(40, [](Random& random) {
-    const std::vector<int> placement = random_placement(random);
+  for_placements(40, [](const std::vector<int>& placement, Random& random) {
     const Location path = kPaths[random.below(kPaths.size())];
     const size_t mean = random_size(random) / placement.size();
     std::vector<size_t> sizes(placement.size());
@@ -106,8 +104,7 @@ INSTANTIATE_TEST_SUITE_P(Plans, EveryReduction,
                          testing::Values(CallKind::all_reduce, CallKind::reduce, CallKind::reduce_scatter));
 
 TEST_P(EveryReduction, GivesTheSameBitsWhateverWasMeasured) {
-  for_seeds(20, [](Random& random) {
-    const std::vector<int> placement = random_placement(random);
+  for_placements(20, [](const std::vector<int>& placement, Random& random) {
     const size_t count = (1 + random_size(random) / sizeof(float) / placement.size()) * placement.size();
     std::vector data(placement.size(), std::vector<float>(count));
     std::vector<double> exact(count);
@@ -125,8 +122,7 @@ TEST_P(EveryReduction, GivesTheSameBitsWhateverWasMeasured) {
 
 // The ranks hold from half of the largest value up to all of it, so any sum overflows and any wrong weight shows.
 TEST_P(EveryReduction, AveragesWithoutOverflow) {
-  for_seeds(20, [](Random& random) {
-    const std::vector<int> placement = random_placement(random);
+  for_placements(20, [](const std::vector<int>& placement, Random& random) {
     const size_t count = (1 + random_size(random) / sizeof(double) / placement.size()) * placement.size();
     const Location path = kPaths[random.below(kPaths.size())];
     constexpr double kLargest = std::numeric_limits<double>::max();
@@ -217,8 +213,7 @@ TEST(Plans, OfSeveralRingsCostMoreOnlyInARackThatTwoShare) {
 }
 
 TEST(Plans, BroadcastEntersEachHostOnce) {
-  for_seeds(40, [](Random& random) {
-    const std::vector<int> placement = random_placement(random);
+  for_placements(40, [](const std::vector<int>& placement, Random& random) {
     std::vector<std::byte> data(random_size(random));
     const auto root = static_cast<int>(random.below(placement.size()));
     const PaperGroup group(placement, kPaths[random.below(kPaths.size())],

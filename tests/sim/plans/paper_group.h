@@ -8,15 +8,17 @@
 #include "base/random.h"
 #include "plan/layout.h"
 #include "plan/planner.h"
+#include "plans/random_shapes.h"
 
 namespace taketurns::collective {
 
-/// `placement` gives each rank's host. All ranks have measured the path that `measured` describes, and its `nic` says
-/// among how many NICs a host's ranks are spread.
+/// `placement` gives each rank's host, and so its site. All ranks have measured the path that `measured` describes, and
+/// its `nic` says among how many NICs a host's ranks are spread.
 inline std::vector<Location> locations_of(const std::vector<int>& placement, Location measured) {
   std::vector<Location> locations;
   for (const int host : placement) {
     locations.emplace_back(measured).host = host + 1;
+    locations.back().site = site_of_host(host);
     locations.back().nic = 1 + Random(locations.size()).below(std::max<uint64_t>(measured.nic, 1));
   }
   return locations;

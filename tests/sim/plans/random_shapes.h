@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "base/random.h"
 #include "plan/topology.h"
 
@@ -36,6 +38,30 @@ inline std::vector<int> random_placement(Random& random) {
   return placement;
 }
 
+/// A placement numbers the hosts of each site from a multiple of this.
+inline constexpr int kHostsOfSite = 1000;
+inline int site_of_host(int host) { return host / kHostsOfSite; }
+
+/// Each site has so many hosts, and the ranks go round the sites.
+inline std::vector<int> alternating_placement(const std::vector<int>& hosts_by_site, int per_host = 1) {
+  std::vector<int> placement;
+  for (int host = 0; host < std::ranges::max(hosts_by_site) * per_host; ++host) {
+    for (int site = 0; site < std::ssize(hosts_by_site); ++site) {
+      if (host / per_host < hosts_by_site[site]) placement.push_back(site * kHostsOfSite + host / per_host);
+    }
+  }
+  return placement;
+}
+
+/// Mostly a few sites, and often of very unequal sizes.
+inline std::vector<int> at_random_sites(std::vector<int> placement, Random random) {
+  const auto sites = static_cast<double>(log_uniform(random, 2, random.chance(0.2) ? 40 : 6));
+  const double skew = 1 + 2 * random.uniform();
+  for (int& host : placement)
+    host += kHostsOfSite * static_cast<int>(sites * std::pow(random.branch("site", host).uniform(), skew));
+  return placement;
+}
+
 inline size_t random_size(Random& random) { return log_uniform(random, random.chance(0.3) ? 1 : 100e3, 8e6); }
 
 /// `--gtest_random_seed` with `--gtest_shuffle` moves the seeds on.
@@ -46,6 +72,16 @@ inline void for_seeds(uint64_t count, const std::function<void(Random&)>& test) 
     Random random = Random(seed).branch(testing::UnitTest::GetInstance()->current_test_info()->name());
     test(random);
   }
+}
+
+/// Plays each random placement in one site, and then in several.
+inline void for_placements(uint64_t count, const std::function<void(const std::vector<int>&, Random&)>& test) {
+  for_seeds(count, [&](Random& random) {
+    const std::vector<int> placement = random_placement(random);
+    test(placement, random);
+    SCOPED_TRACE("with sites");
+    test(at_random_sites(placement, random.branch("sites")), random);
+  });
 }
 
 }  // namespace taketurns::collective

@@ -33,6 +33,8 @@ TEST(Rates, ALargeCallTakesTheRingUntilAMeasurementSaysOtherwise) {
     EXPECT_EQ(most_flows(16, 8'000'000, path, 0), 1) << stated;
     EXPECT_EQ(most_flows(16, 8'000'000, path, 700), 1) << stated;
     EXPECT_EQ(most_flows(16, 8'000'000, path, 9000), 15) << stated;
+    EXPECT_EQ(most_flows(6, 1'800'000, path, 0), 1) << stated;
+    EXPECT_EQ(most_flows(16, 2'000'000, path, 200), 1) << stated;
     EXPECT_EQ(most_flows(16, 1'000'000, path, 0), 15) << stated;
     EXPECT_EQ(most_flows(16, 1'000'000, path, 200), 1) << stated;
   }

@@ -119,7 +119,7 @@ struct Case {
     } else {
       const GridRoute route = choose_route(plan, topology());
       for (const bool is_ring : route.is_ring) names.insert(is_ring ? "ring" : "direct");
-      names.insert(route.shape.nesting.size() > 1 ? "nested" : "one row");
+      names.insert(route.shape.in_sites[0].size() > 1 ? "nested" : "one row");
       names.insert(route.segments > 1 ? "segments" : "one segment");
       if (route.shape.has_host_level) names.insert(route.shape.has_gateways ? "gateways" : "no gateways");
       if (route.shape.feeds_ring) names.insert("feeds a ring");
@@ -162,6 +162,12 @@ class EveryThreshold : public testing::TestWithParam<CallKind> {
       if (GetParam() == broadcast || GetParam() == reduce) play(even_placement(64, 2), kUsualPath, random);
     });
     for_seeds(4, [&](Random& random) { play(random_placement(random), kPaths[random.below(kPaths.size())], random); });
+    for_seeds(2, [&](Random& random) {
+      for (const std::vector<int>& placement : {alternating_placement({3, 1, 2}, 2), alternating_placement({2, 9}),
+                                                at_random_sites(random_placement(random), random)}) {
+        play(placement, kPaths[random.below(kPaths.size())], random);
+      }
+    });
   }
 };
 

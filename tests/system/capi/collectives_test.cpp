@@ -191,6 +191,25 @@ TEST(CGroupEndpoint, ChecksItsNumberOfShards) {
               FailsWith(TAKETURNS_INVALID_ARGUMENT, "shards is 1000"));
 }
 
+TEST(CGroupEndpoint, StatesItsSite) {
+  taketurns_key key;
+  ASSERT_OK(taketurns_key_generate(&key));
+  Owned<taketurns_group_endpoint, taketurns_group_endpoint_free> endpoints[2];
+  Owned<taketurns_group, taketurns_group_free> groups[2];
+  char addresses[2][TAKETURNS_ADDRESS_SIZE];
+  const char* const members[] = {addresses[0], addresses[1]};
+  for (const int rank : {0, 1}) {
+    const taketurns_endpoint_options options{.key = &key, .listen = "127.0.0.1:0", .site = rank == 1 ? "a" : nullptr};
+    ASSERT_OK(taketurns_group_endpoint_open(&options, 1, &endpoints[rank]));
+    ASSERT_OK(taketurns_group_endpoint_address(endpoints[rank], addresses[rank]));
+  }
+  for (const int rank : {0, 1}) {
+    const taketurns_group_options place{.rank = rank, .size = 2, .members = members};
+    ASSERT_OK(taketurns_group_open(endpoints[rank], &place, &groups[rank]));
+  }
+  EXPECT_THAT(taketurns_barrier(groups[0], nullptr), FailsWith(TAKETURNS_INCOMPATIBLE, "rank 1 states a site"));
+}
+
 TEST_F(CCollectives, AnErrorGivesItsFailedRanks) {
   char addresses[2][TAKETURNS_ADDRESS_SIZE];
   for (const int rank : {0, 1}) ASSERT_OK(taketurns_group_endpoint_address(endpoints_[rank], addresses[rank]));

@@ -53,6 +53,21 @@ def test_a_broadcast_between_unlike_types_is_refused_but_bytes_go_with_any(group
     assert not buffers[1].any()
 
 
+@pytest.mark.parametrize("variable", ["", "east", "west"])
+def test_a_site_is_stated_by_the_option_or_else_by_the_variable(monkeypatch, variable):
+    monkeypatch.setenv("TAKETURNS_SITE", variable)
+    key = taketurns.Key.generate()
+    endpoints = [taketurns.GroupEndpoint(key, "127.0.0.1:0", site=site) for site in ("east", "")]
+    members = [endpoint.address for endpoint in endpoints]
+    groups = [taketurns.Group(endpoint, rank, members) for rank, endpoint in enumerate(endpoints)]
+    if variable == "east":
+        on_all(groups, taketurns.Group.barrier)
+    else:
+        with pytest.raises(taketurns.IncompatibleError, match="different sites" if variable else "on every rank"):
+            on_all(groups, taketurns.Group.barrier)
+    on_all(groups, taketurns.Group.close)
+
+
 def test_every_collective(groups):
     def play(group):
         rank = group.rank

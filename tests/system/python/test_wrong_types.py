@@ -101,7 +101,7 @@ def valid_calls(folder):
         ),
         taketurns.GroupEndpoint: (
             place,
-            {"__init__": {"key": key, "listen": "127.0.0.1:0", "shards": 1, **SETTINGS}, **either},
+            {"__init__": {"key": key, "listen": "127.0.0.1:0", "shards": 1, "site": "a", **SETTINGS}, **either},
         ),
         taketurns.Group: (
             group,

@@ -42,6 +42,16 @@ def test_a_subgroup_s_options_override_only_what_they_name(tmp_path):
     ranks.run(give_a_subgroup_one_option, 2, str(tmp_path))
 
 
+def state_a_site_on_one_rank():
+    with pytest.raises(dist.DistError, match="rank 1 states a site, but rank 0 does not"):
+        dist.init_process_group("taketurns", pg_options=Options(site="east" if os.environ["RANK"] == "1" else None))
+        dist.barrier()
+
+
+def test_a_site_must_be_stated_on_every_rank_or_on_none():
+    ranks.run(state_a_site_on_one_rank, 2)
+
+
 class PlainStore(dist.Store):
     """It has only what Gloo needs."""
 

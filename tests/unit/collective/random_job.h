@@ -15,6 +15,7 @@ class RandomJob : public SimulatedJob {
   static constexpr Duration kSilence = 4s;
   static constexpr Duration kLongTimeout = 120s;
   static constexpr uint64_t kFirstSeedWithSharedHosts = 1'000'000'000;
+  static constexpr uint64_t kFirstSeedWithSites = 2'000'000'000;
 
   struct Step {
     enum class Kind : uint8_t { barrier, all_reduce, broadcast, all_to_all, message, message_from_anybody };
@@ -52,7 +53,7 @@ class RandomJob : public SimulatedJob {
 
   RandomJob(uint64_t seed, int size, bool tcp_passes, size_t stage_count)
       : SimulatedJob(size, seed, {.name = "world", .timeout = kLongTimeout, .silence = kSilence}, tcp_passes,
-                     seed >= kFirstSeedWithSharedHosts ? 1 + seed % 3 : 0),
+                     machines_for(seed), 1, sites_for(seed)),
         random(Random(seed).branch("program")),
         is_over(size),
         progress_(size) {
@@ -129,6 +130,18 @@ class RandomJob : public SimulatedJob {
     int under_way = 0;
     bool has_called_all = false;
   };
+
+  static uint64_t machines_for(uint64_t seed) {
+    if (seed >= kFirstSeedWithSites) return seed % 5 == 0 ? 5 : 0;
+    return seed >= kFirstSeedWithSharedHosts ? 1 + seed % 3 : 0;
+  }
+
+  static SimulatedSites sites_for(uint64_t seed) {
+    if (seed < kFirstSeedWithSites) return {};
+    Random random = Random(seed).branch("sites");
+    const bool are_stated = random.chance(0.5);
+    return {2 + static_cast<int>(random.below(2)), are_stated, are_stated && random.chance(0.5) ? 0ms : 12ms};
+  }
 
   // Collectives come early, so that some ranks finish long before others.
   Stage draw_stage(size_t index) {

@@ -98,17 +98,30 @@ struct Process {
   std::shared_ptr<void> program;  // Whatever else must end with the process.
 };
 
+/// The hosts are at so many sites in rotation. Ranks find those that are 10 ms apart or more.
+struct SimulatedSites {
+  int count = 1;
+  bool are_stated = false;
+  Duration round_trip{};
+};
+
 class SimulatedJob {
  public:
   /// With `machines`, the ranks claim to be on so many in rotation, and are planned for as such. A datagram's ends
   /// number all first NICs, and then all second ones.
   explicit SimulatedJob(int size, uint64_t seed = 1, const GroupOptions& options = {.timeout = kTimeout},
-                        bool tcp_passes = true, uint64_t machines = 0, int nics = 1)
-      : random_(seed),
+                        bool tcp_passes = true, uint64_t machines = 0, int nics = 1, const SimulatedSites& where = {})
+      : sites(where),
+        random_(seed),
         machines_(machines),
         options_(options),
         crypto_(sim::make_seeded_crypto(random_.branch("crypto"))),
-        fabric_(queue_, {.route = [](sim::HostId, sim::HostId to) { return std::vector<sim::PortId>{to}; },
+        fabric_(queue_, {.route =
+                             [this](sim::HostId from, sim::HostId to) {
+                               return site_of(host_of(from)) == site_of(host_of(to))
+                                          ? std::vector<sim::PortId>{to}
+                                          : std::vector<sim::PortId>{crossing_, to};
+                             },
                          .filter =
                              [this](const sim::Datagram& datagram) {
                                return !random_.chance(loss) && passes(datagram) && !dead_nics.contains(datagram.from) &&
@@ -126,6 +139,8 @@ class SimulatedJob {
       if (nic >= size) fabric_.add_port(Port(kNicRate, 10ms, 20us, random_.branch("port", nic)));
       hosts[nic % size].add_nic({kNicRate, Bytes(9000)});
     }
+    if (sites.count > 1)
+      crossing_ = fabric_.add_port(Port(kNicRate * size, 10ms, sites.round_trip / 2, random_.branch("crossing")));
     tcp.passes = tcp_passes;
     tcp.is_running = [this](const Witness::Card& card) {
       return process_ids_[card.port] == card.id && hosts[card.port].is_alive();
@@ -162,6 +177,7 @@ class SimulatedJob {
                          process->environment.look_up = [this](const std::string& name) { return look_up(name); };
                          process->environment.host_id = process->environment.nic_id =
                              machines_ > 0 ? 1 + rank % machines_ : 0;
+                         process->environment.site_id = stated_site(rank);
                          if (opens_at_start) process->open(options_);
                          ranks_[rank] = process.get();
                          this->transport = &transport;
@@ -308,6 +324,9 @@ class SimulatedJob {
   int size() const { return static_cast<int>(ranks_.size()); }
   int host_of(sim::HostId nic) const { return static_cast<int>(nic) % size(); }
 
+  int site_of(int rank) const { return (machines_ > 0 ? rank % static_cast<int>(machines_) : rank) % sites.count; }
+  uint64_t crossed_bytes() { return fabric_.port(crossing_).counters().bytes; }
+
   void expect_others_name(int culprit, const std::string& text = "") const {
     for (int rank = 0; rank < size(); ++rank) {
       if (rank == culprit) continue;
@@ -328,6 +347,9 @@ class SimulatedJob {
 
   Transport* transport = nullptr;  // Of the rank that started last.
   SimulatedTcp tcp;
+  const SimulatedSites sites;
+  /// For the ranks that start from now on. Zero is none.
+  std::function<uint64_t(int rank)> stated_site = [this](int rank) { return sites.are_stated ? 1 + site_of(rank) : 0; };
   std::map<std::string, std::vector<Address>> names;
   double loss = 0;
   std::set<sim::HostId> dead_nics;  // They pass nothing, and their hosts are not told.
@@ -372,6 +394,7 @@ class SimulatedJob {
   sim::EventQueue queue_;
   std::unique_ptr<Crypto> crypto_;
   sim::Fabric fabric_;
+  sim::PortId crossing_ = 0;
   std::vector<Process*> ranks_;
   std::vector<uint64_t> process_ids_;
   uint64_t processes_started_ = 0;

@@ -46,6 +46,7 @@ std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std:
   options.settings = job.settings;
   options.lanes = job.lanes;
   options.shards = job.shards;
+  options.site = job.site;
   auto endpoint = std::make_shared<GroupEndpoint>(options);
   slot = endpoint;
   return endpoint;
