@@ -103,6 +103,8 @@ It is deterministic in those, so a rule that stops the first history also fails 
 | **A wrong answer, in one of 100,000 seeds.** A sender that restarted during the wait for a lease counted the wait by the time since boot. That clock had jumped, so the old receiver handed over an acknowledged message. Release 0.5 counted in the same way. | The sender saves the time for which it has really waited. The time since boot now serves only the receiver's lease, which a jump shortens. |
 | In five of those seeds, a sender missed the Answer with its new epoch, and took that epoch for a successor's. | No epoch fences a process that has the holder's lock. |
 | **A wrong answer, found by a tester.** A job was submitted again on its own folders, and its launcher counted from zero. A frozen elder then had the higher attempt, and took over. | A state keeps the highest attempt that it has admitted. |
+| **A wrong answer with true attempts and names, found by a tester.** A job restarted, and its hosts got each other's ranks. Each pair then resumed at another worker's cursor, and skipped five messages. The search has only one worker. | A state saves its `receiver_name`, and an opening under another is refused. A file for each name would let it go on, but a renamed stream would then start again with no error. |
+| After a change from counts to a shared folder, the saved count refused each successor. | A state saves the kind, and forgets a count of another. |
 | The search itself compared a host's clock with true time, and so put every stale delivery in one excused class. We saw it since the other class was empty. | It uses true time. |
 
 Ages remain in one place. An ephemeral receiver ignores a sender that seems older than its present one, in place of reporting a restart. That can only delay a failure.

@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration kWaitSavedEvery = std::chrono::milliseconds(100);
 
+Safeguard safeguard_of(const StreamOptions& options) {
+  if (options.no_rivals) return Safeguard::no_rivals;
+  return options.attempts_folder.empty() ? Safeguard::counts : Safeguard::shared_folder;
+}
+
 // Each end last dealt with another state than the other's.
 bool are_strangers(const Credentials& a, const Credentials& b) {
   return a.peer_identity != 0 && a.peer_identity != b.identity && b.peer_identity != 0 && b.peer_identity != a.identity;
@@ -52,7 +57,10 @@ void Fence::resume(const SavedState& saved, const Disk& disk, const StreamOption
   own_.identity = saved.identity != 0 ? saved.identity : own_.incarnation;
   own_.peer_identity = saved.peer.identity;
   own_.origin = {disk.lock(), disk.folder(), saved.openings + 1, options.attempt.value_or(0)};
-  own_.peer_origin = holder_ = saved.holder.origin;
+  safeguard_ = safeguard_of(options);
+  holder_ = saved.holder.origin;
+  if (saved.safeguard != safeguard_) holder_.attempt = 0;  // It is of another count, whose processes are refused now.
+  own_.peer_origin = holder_;
   own_.peer_attempt = options.peer_attempt.value_or(0);
   own_.accepts_new_peer = options.accepts_new_peer;
   own_.has_unknown_past = saved.peer_epoch == 0 && options.resume_from.value_or(Cursor{}).messages > 0 &&

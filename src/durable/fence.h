@@ -26,7 +26,8 @@ class Fence {
   void resume(const SavedState& saved, const Disk& disk, const StreamOptions& options, bool grants_leases);
 
   const Credentials& credentials() const { return own_; }
-  /// See Offer.
+  /// See Offer, for these two.
+  Safeguard safeguard() const { return safeguard_; }
   uint64_t receiver_name() const { return receiver_name_; }
   SavedHolder holder() const;
   /// Call it before any peer is judged.
@@ -66,6 +67,7 @@ class Fence {
 
   const Clock& clock_;
   const uint64_t receiver_name_;
+  Safeguard safeguard_ = Safeguard::none;
   bool grants_leases_ = false;
   Credentials own_;
   EndOrigin holder_;

@@ -26,7 +26,9 @@ void Ledger::save(const Cursor& place, bool finished, const Fence& fence) {
                     .issuer = own.incarnation & Cursor::kMaxIssuer,
                     .lent_digest = resumed.lent_digest,
                     .source_version = source_version,
-                    .openings = own.origin.opening});
+                    .openings = own.origin.opening,
+                    .receiver_name = fence.receiver_name(),
+                    .safeguard = fence.safeguard()});
 }
 
 void Ledger::save_holder(const Fence& fence) {

@@ -39,6 +39,8 @@ struct SavedState {
   uint64_t lent_digest = 0;     // The digest that it gave to a cursor without one, XOR that cursor's issuer.
   uint64_t source_version = 0;  // A checksum of StreamOptions::source_version, or see Ledger::kUnknownVersion.
   uint64_t openings = 0;        // EndOrigin::opening of the incarnation which saved this.
+  uint64_t receiver_name = 0;   // See Offer, for these two.
+  Safeguard safeguard = Safeguard::none;
 
   bool is_possible() const { return highest_epoch < kMaxCount && peer_epoch < kMaxCount; }
   bool operator==(const SavedState&) const = default;
@@ -50,6 +52,7 @@ struct SavedState {
           unused, unused, unused, unused, unused, unused, self.former_bytes, self.crc_bytes, self.issuer, unused,
           unused, unused, self.lent_digest);
     codec(self.source_version, self.openings, origin.folder, origin.opening, origin.attempt, waited);
+    codec(self.receiver_name, self.safeguard);
     codec.require(self.is_possible());
   }
 };

@@ -54,7 +54,7 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
     return reject(Detached{offer.binding, Detached::Cause::stranger});
   }
   // Each end learns of the other's latest attempt only in its own way.
-  if (offer.safeguard != safeguard_)
+  if (offer.safeguard != fence_.safeguard())
     return refuse_options("both ends must have the same one of `no_rivals`, `attempt` and `attempts_folder`");
   if (!durability_) {
     if (offer.credentials.epoch != 0 && offer.credentials.peer_incarnation != own.incarnation) {

@@ -177,7 +177,7 @@ void Outbox::prove_source_if_idle() {
 Offer Outbox::offer() const {
   return {.binding = binding_,
           .name = name_,
-          .safeguard = safeguard_,
+          .safeguard = fence_.safeguard(),
           .credentials = fence_.credentials(),
           .receiver_name = fence_.receiver_name(),
           .dialled = durability_ ? flow_.peer_name() : 0,

@@ -28,7 +28,6 @@ Fence open_fence(Context& context, const Durability* durability, const StreamOpt
 StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& options, std::string_view role)
     : context_(context),
       name_(std::move(name)),
-      safeguard_(safeguard_of(options)),
       seekable_(options.seekable),
       sleeps_when_idle_(options.sleeps_when_idle && !options.durable),
       timeout_(timeout_of(options)),
@@ -48,6 +47,10 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
         // The copy keeps the callback alive while it destroys this stream.
         if (has_callback_) context_.call_application(*std::shared_ptr(action));
       }) {
+  // A state without a name takes the first, so that a running stream can be given one.
+  if (const uint64_t saved = durability_ ? ledger().saved().receiver_name : 0;
+      saved != 0 && saved != fence_.receiver_name())
+    refuse("its saved state is of another `receiver_name`. Give each worker a state folder of its own");
   watchdog_.set_now();
 }
 

@@ -129,7 +129,6 @@ class StreamEnd : public StreamPlumbing, private SessionWatch::Member {
 
   Context& context_;
   const std::string name_;
-  const Safeguard safeguard_;
   const bool seekable_;
   const bool sleeps_when_idle_;
   const Duration timeout_;

@@ -34,7 +34,9 @@ void check_options(std::string_view stream, const StreamOptions& options, bool h
 // No default is safe, since even a first start looks like a successor's. See journal/fencing.md.
 void require_statement(std::string_view stream, const StreamOptions& options, std::string_view counts) {
   if (!options.durable || options.no_rivals) return;
-  if (options.attempts_folder.empty() && !(options.attempt && options.peer_attempt)) {
+  if (options.attempts_folder.empty() && options.attempt.has_value() != options.peer_attempt.has_value())
+    refuse_to_open(stream, fmt::format("one count is missing. Give both {}", counts));
+  if (options.attempts_folder.empty() && !options.attempt) {
     refuse_to_open(stream, fmt::format("a durable stream must say what keeps a replaced process and other workers out. "
                                        "Set `no_rivals` at both ends, if each process is dead before its successor "
                                        "starts, and no other worker opens a stream of this name. Or give both ends a "
@@ -46,12 +48,6 @@ void require_statement(std::string_view stream, const StreamOptions& options, st
                    "attempts do not show whose they are. Give both ends the same `receiver_name`, which no other "
                    "worker has");
   }
-}
-
-Safeguard safeguard_of(const StreamOptions& options) {
-  if (!options.durable) return Safeguard::none;
-  if (options.no_rivals) return Safeguard::no_rivals;
-  return options.attempts_folder.empty() ? Safeguard::counts : Safeguard::shared_folder;
 }
 
 }  // namespace taketurns

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "wire/stream_frames.h"
+#include "taketurns/stream.h"
 
 namespace taketurns {
 
@@ -12,7 +12,6 @@ void check_options(std::string_view stream, const StreamOptions& options, bool h
 /// The last of those checks. `counts` names the options by which the caller's language gives a launcher's attempts.
 void require_statement(std::string_view stream, const StreamOptions& options,
                        std::string_view counts = "`attempt` and `peer_attempt`");
-Safeguard safeguard_of(const StreamOptions& options);
 
 /// The timeout has a lower limit, because heartbeats are too far apart for a shorter one.
 inline Duration timeout_of(const StreamOptions& options) {

@@ -103,7 +103,9 @@ TEST_F(CursorFileTest, HasRoomForTheStateOfALongLife) {
                          .peer = {kRandom, kRandom},
                          .holder = {{kRandom, kRandom, kRandom, UINT32_MAX}, true, kForever},
                          .former_bytes = kBytes,
-                         .openings = kRandom};
+                         .openings = kRandom,
+                         .receiver_name = kRandom,
+                         .safeguard = Safeguard::shared_folder};
   save(state);
   EXPECT_EQ(load(disk.files().at(kName)), state);
 }

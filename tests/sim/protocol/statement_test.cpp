@@ -62,5 +62,47 @@ TEST_F(StreamStatement, MayChangeWhenBothEndsRestartOnTheirFolders) {
   }
 }
 
+TEST_F(StreamStatement, OfAnotherKindCountsAfresh) {
+  StreamOptions late = kCounting;
+  late.attempt = late.peer_attempt = 7;
+  Machine& other = bed.add_machine();
+  other.no_rivals = false;
+  for (const StreamOptions& options : {late, kSharing}) {
+    for (Machine* machine : {&a, &b}) machine->restart();
+    b.open_sink(options);
+    a.open_sender(b, options);
+    bed.run_for(5s);
+  }
+  const SendStream& successor = other.open_sender(b, kSharing);
+  bed.run_for(1s);
+  EXPECT_EQ(successor.state(), StreamState::flowing);
+}
+
+// A job restarts, and its hosts get each other's ranks. Their state would vouch for messages of another stream.
+TEST_F(StreamStatement, OfAnotherWorkerIsRefusedOnAStateFolder) {
+  StreamOptions unnamed = kUnrivalled;
+  unnamed.receiver_name = "";
+  StreamOptions another = kCounting;
+  another.attempt = another.peer_attempt = 1;
+  another.receiver_name = "another";
+  const auto deliver_one = [&](const StreamOptions& options) {
+    const Sink& sink = b.open_sink(options);
+    SendStream& sender = a.open_sender(b, options);
+    sender.send({messages[0]});
+    bed.run_for(1s);
+    EXPECT_EQ(sink.messages.size(), 1);
+    const uint64_t acknowledged = sender.acknowledged().messages;
+    for (Machine* machine : {&a, &b}) machine->restart();
+    return acknowledged;
+  };
+  EXPECT_EQ(deliver_one(unnamed), 1);
+  EXPECT_EQ(deliver_one(kCounting), 2) << "a stream may gain a name";
+  for (const StreamOptions* options : {&another, &unnamed}) {
+    EXPECT_THAT([&] { a.open_sender(b, *options); }, throws_error(ErrorCode::invalid_argument, "`receiver_name`"));
+    EXPECT_THAT([&] { b.open_sink(*options); }, throws_error(ErrorCode::invalid_argument, "`receiver_name`"));
+  }
+  EXPECT_EQ(deliver_one(kCounting), 3);
+}
+
 }  // namespace
 }  // namespace taketurns

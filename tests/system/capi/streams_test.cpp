@@ -322,6 +322,12 @@ TEST_F(CStreams, TakeTheirAttemptsFromAFolderAndOnlyTheNamedReceiver) {
   sender_.reset();
   options.receiver_name = "rank-2";
   options.timeout = 2;
+  EXPECT_THAT(taketurns_sender_open(here_, address_, "data", &options, &sender_),
+              FailsWith(TAKETURNS_INVALID_ARGUMENT, "another `receiver_name`"));
+  const std::string state = folder_.path() / "other";
+  const taketurns_endpoint_options elsewhere{.key = &key_, .listen = "127.0.0.1:0", .state_folder = state.c_str()};
+  here_.reset();
+  ASSERT_OK(taketurns_endpoint_open(&elsewhere, &here_));
   ASSERT_OK(taketurns_sender_open(here_, address_, "data", &options, &sender_));
   ASSERT_OK(taketurns_sender_send(sender_, "first", 5, kPatient));
   EXPECT_EQ(taketurns_sender_flush(sender_, kPatient), TAKETURNS_PEER_SILENT);
