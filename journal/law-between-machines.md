@@ -78,3 +78,9 @@ The level therefore went from 7.5 to 11 noises before the runs above. The rest p
 
 The rig's lone call is within a few percent of CUBIC's, so one machine does not show this loss. Is it the plan, the opening, the level or the window?
 Six machines of the same kind play each change by itself, by turns with CUBIC, and record every ack, so that the rig can be made to show it.
+
+Two runs of each, in ms a call: CUBIC 127 and 128, the grid of 3 by 2 203 and 200, one ring 154 and 177, the ring with 3.6 times the level 143 and 138. A full opening (154, 178) and a longer window (176, 160) gained nothing.
+The records showed three causes. A lone flow spent 15% to 40% of its time in drains. The noise read 0.15 to 0.35 ms, where the mean stall by its length was 0.8 to 1.9 ms.
+And a flow that waited for its neighbour counted its pace as sent, so its share read 700 Mbit/s on a link of 200. Three jobs took 500 and 550 ms an iteration, against CUBIC's 443 and 483. Beside endless CUBIC they did not finish in time.
+
+The same run follows each cure, since the rig showed none of these.
