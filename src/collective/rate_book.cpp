@@ -25,29 +25,36 @@ bool is_timed(uint64_t count) { return count <= 4 || std::has_single_bit(count) 
 void SendTimer::restart(double part) {
   last_megabits_ = present_megabits();
   spans_.clear();
-  bytes_ = 0;
   part_ = part;
 }
 
 void SendTimer::on_acknowledged(size_t size, Time queued, Time now, Duration round_trip) {
-  spans_.emplace_back(queued, now - round_trip);
-  bytes_ += size;
+  spans_.push_back({queued, now - round_trip, size});
   last_ = now;
 }
 
+// Flows that are new spend the first half of a call on opening.
 uint32_t SendTimer::present_megabits() {
   if (spans_.empty()) return 0;
-  std::ranges::sort(spans_);
+  std::ranges::stable_sort(spans_, {}, &Span::begin);
+  const uint32_t whole = megabits_of(spans_);
+  const uint32_t later = megabits_of(std::span(spans_).subspan(spans_.size() / 2));
+  return later == kTooQuick ? whole : std::max(whole, later);
+}
+
+uint32_t SendTimer::megabits_of(std::span<const Span> spans) const {
+  size_t bytes = 0;
   Duration busy{};
-  Time counted = spans_.front().first;
-  for (const auto& [begin, end] : spans_) {
+  Time counted = spans.front().begin;
+  for (const auto& [begin, end, size] : spans) {
+    bytes += size;
     busy += std::max(end - std::max(begin, counted), Duration());
     counted = std::max(counted, end);
   }
-  if (bytes_ < kLeastTellingChunk * spans_.size() && busy < kLeastTellingTime * std::ssize(spans_)) return kTooQuick;
-  busy = std::max({busy, (last_ - spans_.front().first) / kLeastBusyPart, Duration(1)});
+  if (bytes < kLeastTellingChunk * spans.size() && busy < kLeastTellingTime * std::ssize(spans)) return kTooQuick;
+  busy = std::max({busy, (last_ - spans.front().begin) / kLeastBusyPart, Duration(1)});
   return static_cast<uint32_t>(
-      std::clamp(8e-6 * static_cast<double>(bytes_) / part_ / to_seconds(busy), 1.0, 1.0 * kTooQuick));
+      std::clamp(8e-6 * static_cast<double>(bytes) / part_ / to_seconds(busy), 1.0, 1.0 * kTooQuick));
 }
 
 bool RateBook::is_ready_for(const Signature& call) const {

@@ -19,10 +19,17 @@ class SendTimer {
   uint32_t megabits() { return std::max(last_megabits_, present_megabits()); }
 
  private:
-  uint32_t present_megabits();
+  /// A chunk, and the time in which it may have been leaving.
+  struct Span {
+    Time begin;
+    Time end;
+    size_t size;
+  };
 
-  std::vector<std::pair<Time, Time>> spans_;  // In which chunks may have been leaving.
-  size_t bytes_ = 0;
+  uint32_t present_megabits();
+  uint32_t megabits_of(std::span<const Span> spans) const;
+
+  std::vector<Span> spans_;
   double part_ = 1;
   Time last_{};
   uint32_t last_megabits_ = 0;
