@@ -234,7 +234,8 @@ void Outbox::save_verified_commit() {
   const Cursor before = ledger().wanted().cursor;
   if (falls_short_of(verified_commit_, before)) return;
   ledger().is_in_doubt = false;
-  if (ledger().source_version != source_version_ && is_verified() && is_source_known())
+  const bool is_receivers_version = source_version_ != 0 && answer_.source_version == source_version_;
+  if (ledger().source_version != source_version_ && (is_verified() || is_receivers_version) && is_source_known())
     ledger().source_version = source_version_;
   if (!falls_short_of(verified_commit_, queue_.known_prefix().end())) has_asked_for_proof_ = false;
   // After a jump past the saved cursor, only the receiver can say that the history is of the same bytes. It may come

@@ -249,6 +249,27 @@ TEST_F(Resuming, BelievesTheReceiversVersionAtAPlaceWithinOneOfItsCommits) {
   EXPECT_NE(bed.run_until([&] { return sender.acknowledged().messages == 2; }), kForever);
 }
 
+// The sender is stopped before it has caught up, and the receiver's record is lost next.
+TEST_F(Resuming, KeepsAVersionThatTheReceiverHasConfirmedDuringARepeat) {
+  a.source_version = "monday";
+  accept_new_peers();
+  const Sink& earlier = b.open_sink(kDurable);
+  SendStream& original = a.open_sender(b, kDurable);
+  for (const auto* message : {&first, &second}) original.send({*message});
+  bed.run_for(100ms);
+  place = earlier.stream->committed();
+  wipe(a);
+  a.open_sender(b, kDurable).send({first});
+  bed.run_for(100ms);
+  a.restart();
+  wipe(b);
+  const Sink& sink = b.open_sink(at_place(kDurable));
+  SendStream& sender = a.open_sender(b, kDurable);
+  ASSERT_EQ(sender.queued().messages, 1);
+  sender.send({second});
+  EXPECT_TRUE(delivers_second(sender, sink));
+}
+
 TEST_F(Resuming, KeepsTheFirstVersionThatAStreamIsGiven) {
   deliver_first("");
   a.source_version = "monday";
