@@ -45,6 +45,18 @@ That was a wrong guess at the cause, since the differences are as large with `ra
 
 Over all fifteen, the trial reads 1.6 points higher. `run.py` counts the iterations that a late job plays alone, and leaves out the time by which a job oversleeps. Both would lower its figure, but neither has been measured.
 
+## An independent test
+
+It gave three hosts 37 odd command lines and settings, and then 90 kills, freezes, cuts and restarts at random moments. None hung. The settings found these, which are fixed.
+
+| Fault | Cause | Now |
+| --- | --- | --- |
+| With `TAKETURNS_INTERFACE`, it silently measured the network of the hosts' names. | That variable changes nothing for an endpoint that has an address. | The hosts meet at their names, and both contenders play on the interface. A launcher's names cannot be changed, so a refusal would not do. |
+| Two hosts with each other's `--rank` were reported as dead. | Each gave the other's address for itself. | The meeting names the mistake. |
+| A host without descriptors blamed its neighbour, and one without threads was not named. | `accept` failed unseen, and the thread's error was of another type. | Both name the host and the cause. |
+
+If TCP alone is cut in mid-run, the hosts still say only that a sum has stalled.
+
 ## Between real machines
 
 **The question, written beforehand.** On one machine, the hosts share their clock, their cores and their kernel, and the path is one that we emulate. Does the trial meet by name
