@@ -1,174 +1,152 @@
-"""Trains four PyTorch jobs across one link that the kernel shapes, and prints how long each takes on each transport.
+"""Trains four PyTorch jobs across one link that the kernel shapes, in each style, and prints a table.
 
-Each job has two hosts, which are network namespaces. Every run must end with the same losses. It needs root,
-iproute2, four cores, and a Python with PyTorch and the taketurns wheel. It leaves nothing behind.
+It needs root, iproute2, four cores or more, and a Python with PyTorch and the taketurns wheel. With more cores, it
+plays several cases at once. It leaves nothing behind, and exits with 2 if a job fails, hangs or ends with wrong
+weights. docs/lab/real-jobs.md explains the table.
 """
 
 import argparse
 import json
-import math
 import os
+import queue
 import statistics
 import subprocess
 import sys
-import tempfile
-import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any
 
-import central_order
-from mixes import Job, mix
+import best_order
+import cases
 
-
-class Contender(NamedTuple):
-    backend: str
-    policy: str = "taketurns"
-    tcp: str = "cubic"
-    has_own_link: bool = False
-
-
-CONTENDERS = {
-    "alone": Contender("taketurns", has_own_link=True),
-    "taketurns": Contender("taketurns"),
-    "fair": Contender("taketurns", policy="fair"),
-    "gloo-alone": Contender("gloo", has_own_link=True),
-    "gloo-cubic": Contender("gloo"),
-    "gloo-bbr": Contender("gloo", tcp="bbr"),
-}
-INSIDE = "REAL_JOBS_INSIDE"
-
-Process = subprocess.Popen[str]
+CONTENDERS = ["taketurns", "fair", "gloo-cubic", "gloo-bbr"]
+SKIPPED_STEPS = 4
+# Like a GPU's allocator, the heap keeps its memory.
+VARIABLES = {"MALLOC_TRIM_THRESHOLD_": "4000000000", "MALLOC_MMAP_THRESHOLD_": "1000000000", "OMP_NUM_THREADS": "1"}
+VARIABLES |= {"TORCH_CPP_LOG_LEVEL": "ERROR", "PYTHONWARNINGS": "ignore", "OPENBLAS_NUM_THREADS": "1"}
 
 
-class Record(NamedTuple):
-    """Of a job's first rank."""
-
-    ends: list[float]
-    cpu: float
-    loss: float
-    traffic: central_order.Samples
-
-    @property
-    def seconds(self) -> float:
-        return self.ends[-1] - self.ends[0]
+def steps_of(run: Any, skipped: int) -> list[list[float]]:
+    """The lengths of each job's steps, while all jobs ran."""
+    return [[b - a for a, b in pairwise(job[0]["ends"][skipped:]) if a < run["end"]] for job in run["jobs"]]
 
 
-def run(*commands: str) -> None:
-    for command in commands:
-        subprocess.run(command.split(), check=True)
+def steps_done(run: Any, job: Any) -> float:
+    return sum(min(1, max(0, (run["end"] - a) / (b - a))) for a, b in pairwise(job[0]["ends"]))
 
 
-def lay_out(jobs: int, options: argparse.Namespace) -> None:
-    """Makes two hosts for each job, and a link between two switches."""
-    run("mount -t tmpfs none /run", "mount -t sysfs none /sys")
-    shaper = f"tbf rate {options.gbit}gbit burst 128k latency {options.buffer_ms}ms"
-    for job in range(jobs):
-        run(f"ip link add end{job}-0 type veth peer name end{job}-1")
-        for place in (f"{job}-0", f"{job}-1"):
-            run(
-                f"ip link add switch{place} up type bridge",
-                f"ip link set end{place} up master switch{place}",
-                f"tc qdisc add dev end{place} root {shaper}",
-                f"ip netns add host{place}",
-                f"ip link add host{place} up type veth peer name eth0 netns host{place}",
-                f"ip -n host{place} address add 10.0.{job}.{int(place[-1]) + 1}/16 dev eth0 noprefixroute",
-                f"ip -n host{place} link set eth0 up",
-                f"ip -n host{place} link set lo up",
-            )
+def per_step(run: Any, key: str, steps: list[float]) -> float:
+    """What all ranks would have counted in so many steps of each job."""
+    jobs = zip(steps, run["jobs"], strict=True)
+    return sum(count * rank[key] / (len(rank["ends"]) - 1) for count, job in jobs for rank in job)
 
 
-def start_job(number: int, job: Job, contender: Contender, folder: Path) -> list[Process]:
-    for side in (0, 1):
-        run(
-            f"ip link set host{number}-{side} master switch{number * contender.has_own_link}-{side}",
-            f"ip -n host{number}-{side} route replace 10.0.0.0/16 dev eth0 congctl {contender.tcp}",
-        )
-    variables = os.environ | {
-        "WORLD_SIZE": str(job.ranks),
-        "MASTER_ADDR": f"10.0.{number}.1",
-        "MASTER_PORT": "29500",
-        "GLOO_SOCKET_IFNAME": "eth0",
-        "OMP_NUM_THREADS": "1",
-        "TORCH_CPP_LOG_LEVEL": "ERROR",
-        "PYTHONWARNINGS": "ignore:FSDP2-wrapped",
-        "TAKETURNS_POLICY": contender.policy,
-    }
-    script = str(Path(__file__).with_name("transformer.py"))
-    command = [sys.executable, script, contender.backend, tempfile.mkdtemp(dir=folder), json.dumps(job)]
-    return [
-        subprocess.Popen(
-            ["ip", "netns", "exec", f"host{number}-{rank * 2 // job.ranks}", *command],
-            env=variables | {"RANK": str(rank)},
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        )
-        for rank in range(job.ranks)
-    ]
+def summary(name: str, runs: list[Any], options: argparse.Namespace) -> dict[str, Any]:
+    case = cases.CASES[name]
+    jobs = cases.jobs_of(case)
+    solo_runs = [steps_of(run, 1) for run in runs if run["contender"] == "alone"]
+    solo = [statistics.fmean(step for run in solo_runs for step in run[number]) for number in range(len(jobs))]
+    solo = [statistics.fmean(each for each, other in zip(solo, jobs, strict=True) if other == job) for job in jobs]
+    link = [cases.link_seconds(job, case.gbit) for job in jobs]
+    fitted = [cases.with_period(job, case.gbit, period) for job, period in zip(jobs, solo, strict=True)]
+    programs = [cases.program(job, case.gbit) for job in fitted]
+    gigabytes = [time * case.gbit * cases.PAYLOAD / 8 * job.hosts for time, job in zip(link, jobs, strict=True)]
+    model = best_order.slowdowns(programs, options.seconds * case.length, options.jitter, SKIPPED_STEPS)
+    row: dict[str, Any] = {"alone": solo, "load": sum(a / b for a, b in zip(link, solo, strict=True))}
+    row |= {"equal": model["equal shares"], "best": min(model.values()), "model": model, "runs": {}}
+    own = next(run for run in reversed(runs) if run["contender"] == "none")
+    for run in runs:
+        if run["contender"] == "none":
+            continue
+        steps = steps_of(run, 1 if "alone" in run["contender"] else SKIPPED_STEPS)
+        ratios = [[step / period for step in each] for each, period in zip(steps, solo, strict=True)]
+        done = [steps_done(run, job) for job in run["jobs"]]
+        sent = sum(count * size for count, size in zip(done, gigabytes, strict=True))
+        row["runs"].setdefault(run["contender"], []).append({
+            "slowdown": statistics.fmean(map(statistics.fmean, ratios)),
+            "by_job": [statistics.fmean(each) for each in ratios],
+            "ratios": [ratio for each in ratios for ratio in each],
+            "cpu": (run["busy"] - per_step(own, "cpu", done)) / sent,
+            "process_cpu": (per_step(run, "cpu", done) - per_step(own, "cpu", done)) / sent,
+            "sleeps_per_mb": (per_step(run, "sleeps", done) - per_step(own, "sleeps", done)) / sent / 1e3,
+            "drops": run["drops"],
+            "stolen": run["stolen"],
+        })  # fmt: skip
+    return row
 
 
-def sample_links(links: int, ranks: list[Process]) -> list[central_order.Samples]:
-    counters = [Path(f"/sys/class/net/end{link}-0/statistics/tx_bytes") for link in range(links)]
-    traffic: list[central_order.Samples] = [[] for _ in counters]
-    while any(rank.poll() is None for rank in ranks):
-        for counter, samples in zip(counters, traffic, strict=True):
-            samples.append((time.monotonic(), int(counter.read_text())))
-        time.sleep(0.001)
-    return traffic
+def figures(runs: list[Any]) -> tuple[str, float, float]:
+    ratios = sorted(ratio for run in runs for ratio in run["ratios"])
+    means = " ".join(f"{run['slowdown']:.3f}" for run in runs)
+    return means, ratios[int(0.99 * len(ratios))], statistics.median(run["cpu"] for run in runs)
 
 
-def train(jobs: list[Job], name: str, folder: Path) -> list[Record]:
-    by_job = [start_job(number, job, CONTENDERS[name], folder) for number, job in enumerate(jobs)]
-    ranks = [rank for job in by_job for rank in job]
-    if not all(rank.stdout and rank.stdout.readline() for rank in ranks):
-        sys.exit(f"A job did not start on {name}.")
-    for rank in ranks:
-        print("go", file=rank.stdin, flush=True)
-    traffic = sample_links(len(jobs), ranks if name == "alone" else [])
-    outputs = {rank: rank.communicate()[0] for rank in ranks}
-    if any(rank.returncode for rank in ranks):
-        sys.exit(f"A job failed on {name}.")
-    return [Record(**json.loads(outputs[job[0]]), traffic=each) for job, each in zip(by_job, traffic, strict=True)]
-
-
-def compare(jobs: list[Job], options: argparse.Namespace, folder: Path) -> None:
-    print(f"| transport | mean, s | {' | '.join(job.style for job in jobs)} | CPU of the first rank, s |")
-    print("| --- " * (len(jobs) + 3) + "|", flush=True)
-    first: list[Record] = []
-    for name in options.contenders:
-        records = train(jobs, name, folder)
-        first = first or records
-        for job, record, expected in zip(jobs, records, first, strict=True):
-            if not math.isclose(record.loss, expected.loss, rel_tol=1e-5):
-                sys.exit(f"On {name}, {job.style} ended with a loss of {record.loss} and not {expected.loss}.")
-        mean = statistics.fmean(record.seconds for record in records)
-        cells = " | ".join(f"{record.seconds:.1f}" for record in records)
-        print(f"| {name} | {mean:.1f} | {cells} | {records[0].cpu:.1f} |", flush=True)
-        if name == "alone" and options.program:
-            traffic = [(record.traffic, record.ends) for record in records]
-            scenario = options.scenario or folder / "jobs.toml"
-            slowdown = central_order.slowdown(options.program, traffic, options.gbit, scenario)
-            print(f"| central order, modelled | {mean * slowdown:.1f} |" + " |" * (len(jobs) + 1), flush=True)
+def play(name: str, options: argparse.Namespace, places: "queue.Queue[list[int]]") -> dict[str, Any]:
+    seconds = options.seconds * cases.CASES[name].length
+    # A run with no network sets the jobs' computing, and gives their own CPU time. Real computing needs one for each.
+    runs = [(0, "none", seconds / 6)] * (2 if name == "cpu" else 1)
+    for round_ in range(options.rounds):
+        order = options.contenders[:: -1 if round_ % 2 else 1]
+        runs += [(round_, each, seconds / (3 if "alone" in each else 1)) for each in ["alone", *order]]
+    spec = {"case": name, "runs": runs, "seed": options.seed, "jitter": options.jitter, "trace": bool(options.trace)}
+    spec["halt"] = options.halt
+    cores = places.get()
+    try:
+        command = ["taskset", "-c", ",".join(map(str, cores))]
+        command += ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child", sys.executable]
+        command += ["-B", str(Path(__file__).with_name("link.py")), json.dumps(spec)]
+        ended = subprocess.run(command, env=os.environ | VARIABLES, stdout=subprocess.PIPE, text=True)
+    finally:
+        places.put(cores)
+    if options.trace:
+        (options.trace / f"{name}.jsonl").write_text(ended.stdout)
+    lines = [json.loads(line) for line in ended.stdout.splitlines() if line.startswith("{")]
+    return {} if ended.returncode else summary(name, lines, options)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("mix", choices=["like", "unlike"], help="four equal DDP jobs, or four styles of training")
-    parser.add_argument("--seed", type=int, help="draw other models and periods")
-    parser.add_argument("--contenders", nargs="+", choices=CONTENDERS, default=list(CONTENDERS))
-    parser.add_argument("--gbit", type=float, default=1, help="the link's rate")
-    parser.add_argument("--buffer-ms", type=float, default=10)
-    parser.add_argument("--program", type=Path, help="the taketurns program, to model a central order from `alone`")
-    parser.add_argument("--scenario", type=Path, help="keep that model in this file")
+    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"of {', '.join(cases.CASES)}; by default all")
+    parser.add_argument("--quick", action="store_true", help="one round of the main cases, without `fair` and BBR")
+    parser.add_argument("--contenders", nargs="+", help=f"of {CONTENDERS} and gloo-alone, each with any +NAME=VALUE")
+    parser.add_argument("--rounds", type=int)
+    parser.add_argument("--seconds", type=float, default=12, help="of a usual run")
+    parser.add_argument("--jitter", type=float, default=0.015, help="of each rank's computing in a step")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--cores", type=int, default=8, help="for each case")
+    parser.add_argument("--halt", action="store_true", help="let idle cores halt, which makes a virtual machine noisy")
+    parser.add_argument("--json", type=Path, help="keep the figures of every run in this file")
+    parser.add_argument("--trace", type=Path, help="keep each job's traffic and statistics in this folder")
     options = parser.parse_args()
-    if INSIDE not in os.environ:
-        subprocess.run([sys.executable, "-m", "taketurns_torch"], check=True, stdout=subprocess.DEVNULL)
-        unshare = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
-        os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], os.environ | {INSIDE: "1"})
-    jobs = mix(options.mix, options.seed, options.gbit)
-    lay_out(len(jobs), options)
-    with tempfile.TemporaryDirectory() as folder:
-        compare(jobs, options, Path(folder))
+    names = options.cases or (cases.QUICK if options.quick else list(cases.CASES))
+    options.contenders = options.contenders or (["taketurns", "gloo-cubic"] if options.quick else CONTENDERS)
+    options.rounds = options.rounds or (1 if options.quick else 3)
+    if unknown := set(names) - set(cases.CASES):
+        parser.error(f"there is no case {', '.join(sorted(unknown))}")
+    if os.getuid() != 0:
+        parser.error("it needs root")
+    subprocess.run([sys.executable, "-B", "-m", "taketurns_torch"], check=True, stdout=subprocess.DEVNULL)
+    cores = sorted(os.sched_getaffinity(0))
+    places: queue.Queue[list[int]] = queue.Queue()
+    for first in range(0, max(1, len(cores) - options.cores + 1), options.cores):
+        places.put(cores[first : first + options.cores])
+    print("Cells give the slowdown of each run / its 99th percentile / the CPU seconds for each GB.")
+    print(f"| case | alone, ms | load | best order | equal shares | {' | '.join(options.contenders)} |")
+    print("| --- " * (5 + len(options.contenders)) + "|", flush=True)
+    rows = {}
+    with ThreadPoolExecutor(places.qsize()) as pool:
+        for name, row in zip(names, pool.map(lambda name: play(name, options, places), names), strict=True):
+            rows[name] = row
+            if not row:
+                print(f"| {name} | failed |", flush=True)
+                continue
+            cells = ["{} / {:.2f} / {:.1f}".format(*figures(row["runs"][each])) for each in options.contenders]
+            start = f"{statistics.fmean(row['alone']) * 1e3:.0f} | {row['load']:.2f} | {row['best']:.3f}"
+            print(f"| {name} | {start} | {row['equal']:.3f} | {' | '.join(cells)} |", flush=True)
+    if options.json:
+        options.json.write_text(json.dumps(rows))
+    sys.exit(0 if all(rows.values()) else 2)
 
 
 if __name__ == "__main__":
