@@ -17,7 +17,9 @@ COLUMNS = 560
 def rates(run: Any, seconds: float) -> list[list[float]]:
     """What each job sends in each column of the picture."""
     times = [sample[0] - run["start"] for sample in run["traffic"]]
-    edges = [run["traffic"][min(bisect_left(times, seconds * at / COLUMNS), len(times) - 1)] for at in range(COLUMNS + 1)]
+    edges = [
+        run["traffic"][min(bisect_left(times, seconds * at / COLUMNS), len(times) - 1)] for at in range(COLUMNS + 1)
+    ]
     return [
         [(after - before) / max(b[0] - a[0], 1e-9) for before, after in zip(a[1:], b[1:], strict=True)]
         for a, b in pairwise(edges)
@@ -26,7 +28,7 @@ def rates(run: Any, seconds: float) -> list[list[float]]:
 
 def panel(run: Any, seconds: float, top: int) -> str:
     columns = rates(run, seconds)
-    link = statistics.quantiles(map(sum, columns), n=10)[7]
+    link = statistics.quantiles([float(sum(each)) for each in columns], n=10)[7]
     ends = [job[0]["ends"][4:] for job in run["jobs"]]
     step = statistics.fmean(b - a for job in ends for a, b in pairwise(job) if a < run["end"])
     parts = [f'<text x="{MARGIN}" y="{top + 18}">{TITLES[run["contender"]]}: {step * 1e3:.0f} ms a step</text>']
