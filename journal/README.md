@@ -102,9 +102,11 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | --- | --- | --- |
 | [collectives](collectives.md) | Describe each algorithm as a plan of steps, and name the rank that failed. | Stands, except for its lanes |
 | [plans](plans.md) | Reduce within each host, then in rows of hosts, and send through one rank for each NIC. | Stands |
+| [measured-rates](measured-rates.md) | Plan by the rate that timed calls carry in their closing tokens, and take the ring until then. | Stands |
+| [sites](sites.md) | Reduce within each site and cross once. Find sites only from large gaps. | Stands |
 | [split-flows](split-flows.md) | Pace up to 64 flows of an all-to-all at their parts of the NIC, and keep them in step. | Stands |
 | [collectives-on-few-cores](collectives-on-few-cores.md) | Use one transport for all of a rank's lanes, served by the caller. | Stands |
-| [order-of-collectives](order-of-collectives.md) | Let collectives overlap unless they share memory or a size class. | Narrowed: they now end in the order of their calls |
+| [order-of-collectives](order-of-collectives.md) | Let collectives overlap unless they share memory or a size class. | Changed: they end in the order of their calls, and share a size class |
 | [groups-at-the-edges](groups-at-the-edges.md) | Average without overflow, and let a rank exit once it has done its part. | Stands |
 | [one-failure-detector](one-failure-detector.md) | Probe peers from one monitor for each endpoint, and address groups by seats. | Stands |
 | [shrinking](shrinking.md) | Agree on a group's next generation by Paxos over the detector's connections. | Stands |

@@ -1,0 +1,54 @@
+# Sites
+
+## The problem
+
+A group knew hosts, and nothing above them. Eight ranks that alternated between two sites, 40 ms apart at 300 Mbit/s, sent 8 to 11 copies of a tensor across. A sum of 16 MB took 4 s, where the limit is 0.45.
+[The manual](../docs/internals/algorithms.md) describes what was built.
+
+## The plan
+
+[The grid](plans.md#one-construction-for-every-size-of-group) already took unequal rows, so a site is one more level of it. Every host holds a part of its site's sum, and sends that across itself. One leader for each site would have been simpler,
+but one pair of hosts seldom fills a long path: a socket buffer of 4 MB held it to about 500 Mbit/s at 40 ms. A site's hosts divide one bid for the crossing. Whether such jobs take turns as well as jobs with one crossing flow was not measured.
+
+- An all-reduce gives every site an equal part, whatever its hosts. By hosts, a large site would send its large part to every other.
+- A ring takes 64 segments through each hop together, so nothing would have crossed until its last hop. With sites, the window is the least that keeps the ring busy.
+- A rank took no chunk until all its peers had shown their signatures, and one of those is always far away. A sum now takes each verified peer's chunks, which saves one crossing of five: 101 ms against under 90.
+- A broadcast's chunks cross between up to eight pairs of hosts, and go round the site from where they land. In the order of the chunks, each would wait on every link for one that had entered further up, which halves the rate by reckoning. So links take them in the order in which they arrive.
+- Small calls bypass congestion control, so only one rank of each site sends them across.
+
+## Finding sites
+
+The join already times each rank's neighbours at distances of 1, 2, 4 and so on. **Wrong guess:** that those would do. With three sites in rotation, no power of two leads to a rank's own site. They also have one or two samples, which a stall can spoil.
+Timing all pairs would cost every join n² sessions. So the first samples only say whether a gap is possible, and only then does one rank of each near set time its way to up to 16 landmarks. The shortest ways that connect the hosts decide, so one good sample to one near host is enough.
+
+**The order of a sum follows the sites, so found sites make its last bits depend on a measurement.** No fixed order can cross once in every placement. The options were:
+
+| Option | Why not, or why |
+| --- | --- |
+| Let found sites steer only calls that do not round | Sums are what crosses, and nothing would improve without a setting. |
+| Refuse to join when the gap is doubtful | That fails a healthy job for the sake of its last bits. |
+| **Find only gaps of 7 ms and a factor of four, and warn within 15% of either** | Every limit has an edge. At a round trip of 6.84 ms, 14 runs on an idle network gave 10 of one result and 4 of another. |
+
+Queues beside CUBIC reach 50 ms, so one that stands through the whole join can still fake a gap. Stated sites rule out both.
+
+## Stated sites that contradict each other
+
+A first join fails on every rank, and names two that differ. A newcomer's mistake must not end a running job, so a member refuses its application instead. If it names another site than its host's ranks do, theirs counts.
+
+## What it gained
+
+Eight hosts alternate between two sites, with 300 Mbit/s and 40 ms, and nobody states a site. These are single runs under release 0.5's law, on four cores that also ran the wire.
+
+| 16 MB on real sockets, with a limit of 0.45 to 0.47 s | Before | Now | One host at each site | Gloo with BBR |
+| --- | --- | --- | --- | --- |
+| All-reduce in `sums-cross-the-long-path-many-times.sh`, s | 3.8 to 4.3 | 0.62, 0.64 | 0.55 | |
+| The copies that enter the path there | 8.2 to 10.8 | 1.44, 1.47 | 1.28 | |
+| All-reduce in `long_path.py --hosts 8 --sites 2`, s | | 0.62 to 0.75 | | 3.4 |
+| Broadcast there, s | 2.3 to 2.5 in another rig | 0.56 to 0.58 | | 0.65 |
+
+The plan sends exactly one copy. The rest is headers, and packets that overflow the path's buffer and are sent again, as the third column shows. In the simulator that law lost 9% of this sum's packets, and the next law none.
+That one took 638 ms for the sum against 606, and 736 for a broadcast against 528. Between two lone hosts it took 675 and 490, so its four crossing flows are slow to fill the path.
+
+With stated racks, 16 hosts in four racks in rotation put over 7 copies on each uplink before, and 1.5 now, which is the least.
+
+An all-to-all gains nothing, since each block must cross. Its budget and its bids now follow the crossing and the site's true size.
