@@ -146,6 +146,14 @@ bool Survey::conclude(const Plan& join, EagerExchange& exchange) {
 Layout Survey::result() const {
   std::vector<Location> all = locations();
   const std::vector<RoundTrip> trips = round_trips();
+  if (roster_.rank == 0 && std::ranges::count(all, uint64_t{0}, &Location::site) == roster_.size() &&
+      are_sites_in_doubt(Topology(0, all, roster_.members), trips)) {
+    roster_.transport.record_event(
+        LogLevel::warning, EventKind::paths,
+        fmt::format("the hosts of the group \"{}\" are barely far enough apart to count as sites, or barely too near. "
+                    "Set `site` on every rank, or the last bits of its sums may differ between runs",
+                    roster_.name));
+  }
   if (retiming_) {
     const std::vector<uint64_t> sites = find_sites(Topology(roster_.rank, all, roster_.members), trips);
     for (int rank = 0; rank < roster_.size(); ++rank) all[rank].site = sites[rank];

@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kLeastCrossingUs = 7000;
 /// It is also this many times as long as any that is needed to connect the hosts of a site.
 constexpr uint32_t kLeastGap = 4;
+/// The least round trip of an idle path varies by far less than this between runs.
+constexpr uint64_t kPercentInDoubt = 15;
 
 /// Sets of hosts, each known by its first.
 class HostSets {
@@ -56,6 +58,18 @@ HostSets sets_below(const Topology& topology, const std::vector<RoundTrip>& tree
   return sets;
 }
 
+/// The longer side of each gap is taken at `percent` of its length.
+std::vector<uint64_t> sites_in(const Topology& topology, const std::vector<RoundTrip>& tree, uint64_t percent) {
+  const auto near = std::ranges::adjacent_find(tree, [percent](const RoundTrip& shorter, const RoundTrip& longer) {
+    return longer.microseconds * percent / 100 >= std::max(kLeastCrossingUs, kLeastGap * shorter.microseconds);
+  });
+  std::vector<uint64_t> sites(topology.size());
+  if (near == tree.end() || std::ssize(tree) + 1 < topology.host_count()) return sites;
+  HostSets sets = sets_below(topology, tree, near->microseconds + 1);
+  for (int rank = 0; rank < topology.size(); ++rank) sites[rank] = 1 + sets.of(rank);
+  return sites;
+}
+
 }  // namespace
 
 std::vector<int> ranks_to_time_again(const Topology& topology, std::vector<RoundTrip> trips) {
@@ -72,15 +86,12 @@ std::vector<int> ranks_to_time_again(const Topology& topology, std::vector<Round
 }
 
 std::vector<uint64_t> find_sites(const Topology& topology, std::vector<RoundTrip> trips) {
+  return sites_in(topology, spanning_trips(topology, std::move(trips)), 100);
+}
+
+bool are_sites_in_doubt(const Topology& topology, std::vector<RoundTrip> trips) {
   const std::vector<RoundTrip> tree = spanning_trips(topology, std::move(trips));
-  const auto near = std::ranges::adjacent_find(tree, [](const RoundTrip& shorter, const RoundTrip& longer) {
-    return longer.microseconds >= kLeastCrossingUs && longer.microseconds / kLeastGap >= shorter.microseconds;
-  });
-  std::vector<uint64_t> sites(topology.size());
-  if (near == tree.end() || std::ssize(tree) + 1 < topology.host_count()) return sites;
-  HostSets sets = sets_below(topology, tree, near->microseconds + 1);
-  for (int rank = 0; rank < topology.size(); ++rank) sites[rank] = 1 + sets.of(rank);
-  return sites;
+  return sites_in(topology, tree, 100 - kPercentInDoubt) != sites_in(topology, tree, 100 + kPercentInDoubt);
 }
 
 }  // namespace taketurns::collective

@@ -13,4 +13,7 @@ std::vector<int> ranks_to_time_again(const Topology& topology, std::vector<Round
 /// reduction follows the sites.
 std::vector<uint64_t> find_sites(const Topology& topology, std::vector<RoundTrip> trips);
 
+/// Whether slightly different round trips would give other sites.
+bool are_sites_in_doubt(const Topology& topology, std::vector<RoundTrip> trips);
+
 }  // namespace taketurns::collective

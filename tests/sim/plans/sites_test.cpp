@@ -111,18 +111,26 @@ TEST(Sites, AreCrossedByAllTheirHostsAlike) {
   }
 }
 
-/// The sites that are found among hosts on a line, if all pairs have been timed.
-std::vector<uint64_t> sites_along(const std::vector<uint32_t>& gaps_us) {
+/// What is found among hosts on a line, if all pairs have been timed.
+template <class Result>
+Result along(const std::vector<uint32_t>& gaps_us, Result find(const Topology&, std::vector<RoundTrip>)) {
   const int hosts = static_cast<int>(gaps_us.size()) + 1;
   std::vector<RoundTrip> trips;
   for (int one = 0; one < hosts; ++one) {
     for (int other = one + 1; other < hosts; ++other)
       trips.push_back({std::reduce(gaps_us.begin() + one, gaps_us.begin() + other), one, other});
   }
-  return find_sites({0, locations_of(even_placement(hosts, 1), {}), std::vector<Address>(hosts)}, trips);
+  return find({0, locations_of(even_placement(hosts, 1), {}), std::vector<Address>(hosts)}, trips);
+}
+
+TEST(Sites, AreInDoubtNearEitherLimit) {
+  for (const uint32_t gap : {6800, 7200}) EXPECT_TRUE(along({100, gap, 100}, are_sites_in_doubt));
+  EXPECT_TRUE(along({2500, 10'200, 100}, are_sites_in_doubt));
+  for (const uint32_t gap : {200, 5000, 10'000}) EXPECT_FALSE(along({100, gap, 100}, are_sites_in_doubt));
 }
 
 TEST(Sites, AreFoundOnlyFromLargeGaps) {
+  const auto sites_along = [](const std::vector<uint32_t>& gaps_us) { return along(gaps_us, find_sites); };
   using testing::Each;
   using testing::ElementsAre;
   EXPECT_THAT(sites_along({100, 10'000, 2000}), ElementsAre(1, 1, 3, 3));
