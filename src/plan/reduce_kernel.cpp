@@ -2,6 +2,11 @@
 
 #include <fmt/format.h>
 
+#ifdef __x86_64__
+#include <cpuid.h>
+#include <immintrin.h>
+#endif
+
 #include <array>
 #include <bit>
 #include <cfenv>
@@ -123,7 +128,17 @@ class SumAverager {
     return completes_ ? with_one_nan(mean) : std::isnan(mean) ? Limits::denorm_min() : partial;
   }
 
+  /// Whether the value is zero, or so far from both ends of the range that no sum or mean can reach either.
+  [[gnu::always_inline]] static bool is_ordinary(T value) {
+    return (int{value == 0} | (int{std::abs(value) >= T(0x1p-70)} & int{std::abs(value) <= T(0x1p90)})) != 0;
+  }
+  /// For two such values, these give the same bits with a fraction of the work.
+  [[gnu::always_inline]] T ordinary_partial(T left, T right) const { return sum_of(left, right) * all_.inverse_scale; }
+  [[gnu::always_inline]] T ordinary_mean(T left, T right) const { return sum_of(left, right) / all_.ranks; }
+
  private:
+  [[gnu::always_inline]] T sum_of(T left, T right) const { return left * left_.scale + right * right_.scale; }
+
   using Limits = std::numeric_limits<T>;
   using Bits = std::conditional_t<sizeof(T) == 4, uint32_t, uint64_t>;
   static constexpr Bits kExponent = std::bit_cast<Bits>(Limits::infinity());
@@ -181,26 +196,78 @@ template <Reduction kHow, class T>
   }
 }
 
+template <class T>
+[[gnu::always_inline]] inline T load(const std::byte* from, size_t index) {
+  T value;
+  std::memcpy(&value, from + index * sizeof(T), sizeof(T));
+  return value;
+}
+
+/// For the elements from `first` up to `end`.
+template <class T>
+[[gnu::always_inline]] inline void combine_each(std::byte* out, const std::byte* left, const std::byte* right,
+                                                size_t first, size_t end, auto function) {
+#pragma omp simd
+  for (size_t index = first; index < end; ++index) {
+    const T result = function(load<T>(left, index), load<T>(right, index));
+    std::memcpy(out + index * sizeof(T), &result, sizeof(T));
+  }
+}
+
+// NOLINTBEGIN(*-macro-usage): a lambda that is not inlined would not get its caller's instruction set.
+#define INLINED __attribute__((always_inline))
+
+template <class T>
+[[gnu::always_inline]] inline void average_in_blocks(std::byte* out, const std::byte* left, const std::byte* right,
+                                                     size_t count, Operands operands) {
+  constexpr size_t kBlock = 256;
+  const SumAverager<T> average(operands);
+  for (size_t first = 0; first < count; first += kBlock) {
+    const size_t end = std::min(first + kBlock, count);
+    int are_ordinary = end - first == kBlock ? 1 : 0;
+#pragma omp simd reduction(& : are_ordinary)
+    for (size_t index = first; index < end; ++index)
+      are_ordinary &= int{average.is_ordinary(load<T>(left, index))} & int{average.is_ordinary(load<T>(right, index))};
+    if (are_ordinary == 0) {
+      combine_each<T>(out, left, right, first, end, [&](T a, T b) INLINED { return average(a, b); });
+    } else if (operands.completes) {
+      combine_each<T>(out, left, right, first, end, [&](T a, T b) INLINED { return average.ordinary_mean(a, b); });
+    } else {
+      combine_each<T>(out, left, right, first, end, [&](T a, T b) INLINED { return average.ordinary_partial(a, b); });
+    }
+  }
+}
+
 template <Reduction kHow, class T>
 [[gnu::always_inline]] inline void reduce_portably(std::byte* out, const std::byte* left, const std::byte* right,
                                                    size_t size, Operands operands) {
   const DefaultFloatingPointModes modes;
-  const std::conditional_t<std::is_floating_point_v<T>, SumAverager<T>, MeanAverager> average(operands);
-  using Bits = std::conditional_t<std::is_class_v<T>, uint16_t, T>;
-#pragma omp simd
-  for (size_t index = 0; index < size / sizeof(T); ++index) {
-    Bits a;
-    Bits b;
-    std::memcpy(&a, left + index * sizeof(T), sizeof(T));
-    std::memcpy(&b, right + index * sizeof(T), sizeof(T));
-    const T result = combine<kHow>(T{a}, T{b}, average);
-    if constexpr (std::is_class_v<T>)
-      a = result.bits;
-    else
-      a = result;
-    std::memcpy(out + index * sizeof(T), &a, sizeof(T));
+  const size_t count = size / sizeof(T);
+  const MeanAverager average(operands);
+  if constexpr (std::is_class_v<T>) {
+    size_t done = 0;
+    // Two values in each 32-bit lane need no shuffles, and with_one_nan() leaves no NaN that rounding could spoil.
+    if constexpr (std::is_same_v<T, Bfloat16> && (kHow == Reduction::sum || kHow == Reduction::average)) {
+      const auto rounded = [&](uint32_t a, uint32_t b) INLINED {
+        return Bfloat16::rounded(combine<kHow>(std::bit_cast<float>(a), std::bit_cast<float>(b), average));
+      };
+      combine_each<uint32_t>(out, left, right, 0, count / 2, [&](uint32_t a, uint32_t b) INLINED {
+        constexpr uint32_t kHigh = 0xffff'0000;
+        return (rounded(a << 16, b << 16) >> 16) | (rounded(a & kHigh, b & kHigh) & kHigh);
+      });
+      done = count / 2 * 2;
+    }
+    combine_each<uint16_t>(out, left, right, done, count,
+                           [&](uint16_t a, uint16_t b) INLINED { return combine<kHow>(T{a}, T{b}, average).bits; });
+  } else if constexpr (kHow == Reduction::average) {
+    average_in_blocks<T>(out, left, right, count, operands);
+  } else {
+    combine_each<T>(out, left, right, 0, count, [&](T a, T b) INLINED { return combine<kHow>(a, b, average); });
   }
 }
+
+#undef INLINED
+// NOLINTEND(*-macro-usage)
 
 #ifdef __x86_64__
 template <Reduction kHow, class T>
@@ -208,11 +275,42 @@ template <Reduction kHow, class T>
                                               size_t size, Operands operands) {
   reduce_portably<kHow, T>(out, left, right, size, operands);
 }
+
+/// The processor converts float16 eight values at a time.
+template <Reduction kHow>
+[[gnu::target("avx2,f16c")]] void reduce_with_f16c(std::byte* out, const std::byte* left, const std::byte* right,
+                                                   size_t size, Operands operands) {
+  const DefaultFloatingPointModes modes;
+  const MeanAverager mean(operands);
+  const size_t count = size / sizeof(__m128i);
+  for (size_t index = 0; index < count; ++index) {
+    const __m256 a = _mm256_cvtph_ps(_mm_loadu_si128(reinterpret_cast<const __m128i*>(left) + index));
+    const __m256 b = _mm256_cvtph_ps(_mm_loadu_si128(reinterpret_cast<const __m128i*>(right) + index));
+    const __m256 result =
+        kHow == Reduction::sum ? a + b : (a * mean.left_weight + b * mean.right_weight) / mean.divisor;
+    const __m256 tidy = _mm256_blendv_ps(result, _mm256_set1_ps(std::numeric_limits<float>::quiet_NaN()),
+                                         _mm256_cmp_ps(result, result, _CMP_UNORD_Q));
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(out) + index, _mm256_cvtps_ph(tidy, _MM_FROUND_TO_NEAREST_INT));
+  }
+  const size_t done = count * sizeof(__m128i);
+  if (done < size) reduce_with_avx2<kHow, Float16>(out + done, left + done, right + done, size - done, operands);
+}
+
+bool has_f16c() {
+  static const bool has = [] {
+    unsigned a, b, c, d;  // NOLINT(*-isolate-declaration, *-init-variables)
+    return __builtin_cpu_supports("avx2") && __get_cpuid(1, &a, &b, &c, &d) != 0 && (c & bit_F16C) != 0;
+  }();
+  return has;
+}
 #endif
 
 template <Reduction kHow, class T>
 ReduceKernel fastest_kernel() {
 #ifdef __x86_64__
+  if constexpr (std::is_same_v<T, Float16> && (kHow == Reduction::sum || kHow == Reduction::average)) {
+    if (has_f16c()) return reduce_with_f16c<kHow>;
+  }
   if (__builtin_cpu_supports("avx2")) return reduce_with_avx2<kHow, T>;
 #endif
   return reduce_portably<kHow, T>;

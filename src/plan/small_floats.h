@@ -31,10 +31,15 @@ struct Float16 {
 };
 
 struct Bfloat16 {
-  static Bfloat16 nearest(float value) {
+  /// The upper half of the result is the nearest value. A NaN's lower half must be zero.
+  static uint32_t rounded(float value) {
     const auto all = std::bit_cast<uint32_t>(value);
-    const uint32_t rounded = (all + 0x7fff + ((all >> 16) & 1)) >> 16;
-    return {static_cast<uint16_t>((all & 0x7fff'ffff) > 0x7f80'0000 ? 0x7fc0 : rounded)};
+    return all + 0x7fff + ((all >> 16) & 1);
+  }
+
+  static Bfloat16 nearest(float value) {
+    const bool is_nan = (std::bit_cast<uint32_t>(value) & 0x7fff'ffff) > 0x7f80'0000;
+    return {static_cast<uint16_t>(is_nan ? 0x7fc0 : rounded(value) >> 16)};
   }
 
   float widened() const { return std::bit_cast<float>(uint32_t{bits} << 16); }

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <limits>
 
+#include "base/random.h"
 #include "plan/small_floats.h"
 #include "support/throws_error.h"
 
@@ -157,6 +158,45 @@ void expect_exact_rounding(uint16_t infinity) {
   EXPECT_EQ(Small{infinity}.widened(), INFINITY);
   EXPECT_EQ(Small::nearest(INFINITY).bits, infinity);
   EXPECT_TRUE(std::isnan(Small::nearest(Small{static_cast<uint16_t>(infinity + 1)}.widened()).widened()));
+}
+
+/// A lone element takes none of the shortcuts for runs, so it gives the bits that they must match.
+template <class T>
+void expect_bits_of_lone_elements(DataType type, Reduction reduction, const std::function<T(size_t index)>& draw) {
+  constexpr size_t kCount = 1 << 16;
+  const ReduceKernel kernel = find_reduce_kernel(type, reduction);
+  for (const Operands operands : {Operands{1, 1, true}, Operands{5, 1, false}, Operands{300, 700, true}}) {
+    std::vector<T> left(kCount);
+    std::vector<T> right(kCount);
+    for (size_t index = 0; index < kCount; ++index) {
+      left[index] = draw(index);
+      right[index] = draw(index);
+    }
+    const auto at = [](std::vector<T>& values, size_t index) { return reinterpret_cast<std::byte*>(&values[index]); };
+    std::vector<T> alone(kCount);
+    for (size_t index = 0; index < kCount; ++index)
+      kernel(at(alone, index), at(left, index), at(right, index), sizeof(T), operands);
+    kernel(at(left, 0), at(left, 0), at(right, 0), kCount * sizeof(T), operands);
+    EXPECT_TRUE(std::ranges::equal(std::as_bytes(std::span(left)), std::as_bytes(std::span(alone))))
+        << to_string(type) << " " << to_string(reduction) << " " << operands.left_ranks;
+  }
+}
+
+TEST(ReduceKernel, GivesLongRunsTheBitsOfLoneElements) {
+  Random random(1);
+  for (const DataType type : {DataType::float16, DataType::bfloat16}) {
+    for (const Reduction reduction : {Reduction::sum, Reduction::average})
+      expect_bits_of_lone_elements<uint16_t>(type, reduction,
+                                             [&](size_t) { return static_cast<uint16_t>(random.next()); });
+  }
+  // Neighbours have about one size, which sweeps the whole range, and a few are zeros or NaNs.
+  const auto wide = [&](size_t index) {
+    if (random.chance(0.02)) return random.chance(0.02) ? std::nan("") : random.chance(0.5) ? 0.0 : -0.0;
+    return std::ldexp((random.chance(0.5) ? 1 : -1) * (1 + random.uniform()), static_cast<int>(index / 230) - 155);
+  };
+  expect_bits_of_lone_elements<float>(DataType::float32, Reduction::average,
+                                      [&](size_t index) { return static_cast<float>(wide(index)); });
+  expect_bits_of_lone_elements<double>(DataType::float64, Reduction::average, wide);
 }
 
 TEST(SmallFloats, RoundEveryValueToNearestEven) {
