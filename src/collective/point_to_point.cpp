@@ -266,7 +266,7 @@ void PointToPoint::match(Receives::iterator entry, const Request& request) {
   receive.peer = request.peer;
   receive.number = request.header.number;
   if (request.data.bytes.size() == request.header.size) {
-    std::ranges::copy(request.data.bytes, receive.data.begin());
+    std::copy_n(request.data.bytes.data(), request.data.bytes.size(), receive.data.data());  // As one memmove.
     return send_receipt(entry);
   }
   receive.missing = receive.data.size();
