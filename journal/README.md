@@ -104,6 +104,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [plans](plans.md) | Reduce within each host, then in rows of hosts, and send through one rank for each NIC. | Stands |
 | [measured-rates](measured-rates.md) | Plan by the rate that timed calls carry in their closing tokens, and take the ring until then. | Stands |
 | [sites](sites.md) | Reduce within each site and cross once. Find sites only from large gaps. | Stands |
+| [kernels](kernels.md) | Convert float16 in the processor, and give ordinary values a plain average. | Stands |
 | [split-flows](split-flows.md) | Pace up to 64 flows of an all-to-all at their parts of the NIC, and keep them in step. | Stands |
 | [collectives-on-few-cores](collectives-on-few-cores.md) | Use one transport for all of a rank's lanes, served by the caller. | Stands |
 | [order-of-collectives](order-of-collectives.md) | Let collectives overlap unless they share memory or a size class. | Changed: they end in the order of their calls, and share a size class |

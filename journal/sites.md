@@ -37,17 +37,18 @@ A first join fails on every rank, and names two that differ. A newcomer's mistak
 
 ## What it gained
 
-Eight hosts alternate between two sites, with 300 Mbit/s and 40 ms, and nobody states a site. These are single runs under release 0.5's law, on four cores that also ran the wire.
+Eight hosts alternate between two sites, with 300 Mbit/s and 40 ms, and nobody states a site. Each figure is one run, under release 0.5's law unless it says otherwise, on four cores that also ran the wire.
 
-| 16 MB on real sockets, with a limit of 0.45 to 0.47 s | Before | Now | One host at each site | Gloo with BBR |
-| --- | --- | --- | --- | --- |
-| All-reduce in `sums-cross-the-long-path-many-times.sh`, s | 3.8 to 4.3 | 0.62, 0.64 | 0.55 | |
-| The copies that enter the path there | 8.2 to 10.8 | 1.44, 1.47 | 1.28 | |
-| All-reduce in `long_path.py --hosts 8 --sites 2`, s | | 0.62 to 0.75 | | 3.4 |
-| Broadcast there, s | 2.3 to 2.5 in another rig | 0.56 to 0.58 | | 0.65 |
+| 16 MB on real sockets, with a limit of 0.45 to 0.47 s | Before | Now | With the next law | One host at each site | Gloo with BBR |
+| --- | --- | --- | --- | --- | --- |
+| All-reduce in `sums-cross-the-long-path-many-times.sh`, s | 3.8 to 4.3 | 0.62, 0.64 | 0.65 | 0.55 | |
+| The copies that enter the path there | 8.2 to 10.8 | 1.44, 1.47 | **1.03** | 1.28 | |
+| All-reduce in `long_path.py --hosts 8 --sites 2`, s | | 0.74, 0.62 | 0.59 | | 3.4, 3.7 |
+| Broadcast there, s | 2.3 to 2.5 in another rig | 0.57, 0.58 | 0.70 | | 0.65, 0.63 |
+| All-gather there, with a limit of 0.24 s | | 0.44 | 0.35 | | 1.8 |
 
-The plan sends exactly one copy. The rest is headers, and packets that overflow the path's buffer and are sent again, as the third column shows. In the simulator that law lost 9% of this sum's packets, and the next law none.
-That one took 638 ms for the sum against 606, and 736 for a broadcast against 528. Between two lone hosts it took 675 and 490, so its four crossing flows are slow to fill the path.
+The plan sends exactly one copy. The rest is headers, and packets that overflow the path's buffer and are sent again, as the column with one host at each site shows. The next law hardly overflows it.
+But its four crossing flows are slow to fill the path in a broadcast: simulated, that took 736 ms, against 490 between two lone hosts.
 
 With stated racks, 16 hosts in four racks in rotation put over 7 copies on each uplink before, and 1.5 now, which is the least.
 
