@@ -61,7 +61,8 @@ A fast, long path pays once: its first call takes the ring, and its second opens
 
 A first broadcast of 250 KB to 256 ranks on 32 hosts took 93 times its limit, against 5.3 for later ones. Each hop opened its stream only when its data came, and its receiver only once the call was verified, so Offers were turned away and waited for a retry.
 Both ends now open every stream when the call starts. That gives 8.6, against a target of 8, and 13.2 under the next law. What is left is four round trips: two for a new session, one for the stream, and one that was not traced.
-A rank that calls late still turns an early Offer away, and its sender then waits for a retry.
+A rank that calls late still turns an early Offer away, and its sender then waits for a retry. [A patch](unfinished/ask-for-early-offers.patch) has the receiver ask for it on opening.
+It passes its own test. It shifts the timing of every simulated stream, and the other tests were not run on it.
 
 ## Calls side by side
 

@@ -8,7 +8,10 @@ A group knew hosts, and nothing above them. Eight ranks that alternated between 
 ## The plan
 
 [The grid](plans.md#one-construction-for-every-size-of-group) already took unequal rows, so a site is one more level of it. Every host holds a part of its site's sum, and sends that across itself. One leader for each site would have been simpler,
-but one pair of hosts seldom fills a long path: a socket buffer of 4 MB held it to about 500 Mbit/s at 40 ms. A site's hosts divide one bid for the crossing. Whether such jobs take turns as well as jobs with one crossing flow was not measured.
+but one pair of hosts seldom fills a long path: a socket buffer of 4 MB held it to about 500 Mbit/s at 40 ms. A site's hosts divide one bid for the crossing.
+
+Such jobs still take turns. Two simulated jobs with four hosts in each of two racks, all at 1 Gbit/s, took 40 ms for a sum that took 42 to 44 alone, on three seeds. As plain rings in the best order they took 36 to 37, both ways.
+So stated racks cost about a tenth where the ranks were in order already, and the uplink is no slower than a NIC. With two hosts in a rack that was 4%.
 
 - An all-reduce gives every site an equal part, whatever its hosts. By hosts, a large site would send its large part to every other.
 - A ring takes 64 segments through each hop together, so nothing would have crossed until its last hop. With sites, the window is the least that keeps the ring busy.
