@@ -84,3 +84,38 @@ The records showed three causes. A lone flow spent 15% to 40% of its time in dra
 And a flow that waited for its neighbour counted its pace as sent, so its share read 700 Mbit/s on a link of 200. Three jobs took 500 and 550 ms an iteration, against CUBIC's 443 and 483. Beside endless CUBIC they did not finish in time.
 
 The same run follows each cure, since the rig showed none of these.
+
+### After the first cures
+
+These six machines were quiet, and all calls took one ring. Cells give two runs, in ms.
+
+| | A lone call | Three jobs: the worst one's iteration |
+| --- | --- | --- |
+| CUBIC | 126, 123 | 435, 432 |
+| The law | 146, 133 | 445, 437 |
+| Without drains | 131, 141 | 434, 450 |
+| With 2.5 times the level | 130, 132 | 434, 437 |
+
+The level therefore went from 11 noises to 20. Beside endless CUBIC an iteration took 925 ms or more, against CUBIC's 617 and 649. The flows sat at 1.3 times a peak of 35 Mbit/s, which never grew behind TCP's queue.
+And TCP's bursts read as 2 to 7 ms of noise, so that five hosts of six never competed.
+
+### The law as it stands
+
+This is [the patch](unfinished/README.md), but for a line about policers, on a fourth set of machines. The old law ran with its own plans. The contenders ran by turns, and cells give one figure for each run.
+A job beside TCP sums half as much. Iterations are the worst job's mean in the second half, and the ideal one is 421 ms.
+
+| Case | Contender | Call, ms | Iteration, ms | Longest call, ms | Calls over the bound | Most time stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| A lone job | The new law | 132, 170, 156 | 430, 472, 456 | 345 | 2 of 48 | 0%, 9%, 7% |
+| | CUBIC | 125, 148, 139 | 427, 448, 440 | 226 | None | 0%, 6%, 8% |
+| Three jobs | The new law | 146, 203, 243 | 447, 507, 547 | 511 | **None of 270** | 7%, 17%, 17% |
+| | The old law | 385, 498, 374 | 733, 847, 722 | 1,217 | 37 | 6%, 25%, 20% |
+| | CUBIC | 161, 147, 224 | 468, 449, 528 | 512 | None | 20%, 10%, 17% |
+| Two jobs beside endless CUBIC | The new law | 548, 485, 476 | 884, 806, 777 | 928 | All 120 | 15%, 34%, 8% |
+| | The old law | 627, 764 | 943, 1,104, and one run did not end in time | 9,232 | 79 of 80 | 13%, 28% |
+| | CUBIC | 319, 364, 355 | 634, 668, 669 | 863 | 99 of 120 | 2%, 24%, 15% |
+
+The bound beside TCP is taken as 322 ms, which CUBIC's own jobs mostly miss too.
+
+So it is far better than the old law in both shared cases, and about level with CUBIC among its own jobs. It meets no target. Three jobs run at 1.06 to 1.30 times the ideal, for 1.03. A lone call takes 1.06 to 1.15 times CUBIC's, for 1.05.
+Beside CUBIC an iteration takes 1.16 to 1.39 times as long, for 1.1. CUBIC's three jobs find their turns here by themselves, so to beat it the lone call must first be as fast.

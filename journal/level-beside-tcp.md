@@ -1,5 +1,7 @@
 # The new law beside TCP
 
+[A hard test](hard-drain-test.md) has since replaced the design that this page kept ([listing](alternatives/contest_by_suspicion.cpp)).
+
 ## The problem
 
 The law that is to replace release 0.5's yields to delay, so it starves beside TCP. With no defence, jobs ran at slowdowns of 3.5 to 21 in the simulator.

@@ -27,8 +27,11 @@ The other entries:
 | `fluid/` | 438cbf8 | A program | [The fluid model](../urgency-in-the-fluid-model.md) |
 | `fluid/floor_shapes.cpp` | None | A model | [One law](../one-law.md) |
 | `policer_by_limit.cpp`, `rate_by_plateau.cpp` | None | Listings | [One law](../one-law.md) |
+| `drains-allow-for-uneven-hosts.patch`, `drains-with-less-margin.patch` | None | Listings | [The loop](../the-loop.md) |
+| `policer-limit-for-each-packet.patch` | None | A listing | [Sharing a policer](../sharing-a-policer.md) |
 | `fitted-law/` | 20deb52 | Release 0.1's `src/control` | [The small law](../small-law.md) |
 | `contest-by-loss.patch`, `contest_by_claim.cpp` | None | Listings | [The new law beside TCP](../level-beside-tcp.md) |
+| `contest_by_suspicion.cpp`, `contest_by_residue.cpp`, `claim_of_a_rate.cpp` | None | Listings | [A hard test for TCP](../hard-drain-test.md) |
 | `guard_by_experience.cpp` | 83409e6 | A listing | [Beside CUBIC](../beside-cubic.md) |
 | `guard_by_ledger.cpp` | 8b72453 | A listing | [Beside CUBIC](../beside-cubic.md) |
 | `guard_by_patience.cpp`, `guard_searched_family.cpp` | 3f3566a | Listings | [Asking before claiming](../trust.md) |
