@@ -70,6 +70,11 @@ The first three are one fault: **something that a starved flow measures differen
 6. **Shrink it.** `src/control` has about 4,400 lines and 240 constants, for targets of 3,000 and 50. It had 3,438 before this work, and 926 of the lines are now the guard's.
 7. **Before it lands,** play each row of the known issues again, bring the results up to date, and run it between real machines.
 
+## An invitation
+
+The same patch has a receiver invite a sender that hears no replies, which ends a needless failure behind firewalls. Under the old law that changes how jobs resume after an outage, and `independent.simulated-churn` then has one burst at 1.68 times its replay time.
+So it waits for the next law, on which that check has not been run.
+
 ## Early Offers
 
 [ask-for-early-offers.patch](ask-for-early-offers.patch) [spares a stream's first use its retry](../measured-rates.md). It shifts the timing of every simulated test, and only its own test has been run.
