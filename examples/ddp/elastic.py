@@ -94,8 +94,11 @@ def run_rank(steps: int, address: str | None) -> None:
 
 
 def launch(steps: int) -> None:
-    with socket.create_server(("", 0)) as probe:
-        job = {"WORLD_SIZE": str(RANKS), "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(probe.getsockname()[1])}
+    # It never listens, so PyTorch's store can share its port, which no other program is given meanwhile.
+    reserved = socket.socket()
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reserved.bind(("", 0))
+    job = {"WORLD_SIZE": str(RANKS), "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(reserved.getsockname()[1])}
 
     def start(*arguments: str, **variables: str) -> subprocess.Popen[str]:
         command = [sys.executable, __file__, f"--steps={steps}", *arguments]
@@ -109,6 +112,7 @@ def launch(steps: int) -> None:
         ranks.append(start(f"--join={addresses[-1]}"))
         outputs = [rank.communicate()[0] for rank in ranks[1:]]
     finally:
+        reserved.close()
         for rank in ranks:
             rank.kill()
     print(*outputs, sep="", end="")
