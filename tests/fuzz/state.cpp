@@ -86,7 +86,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   try {
     taketurns::play(input);
   } catch (const taketurns::Error& error) {
-    if (error.code() != taketurns::ErrorCode::storage) throw;
+    const bool is_anothers = error.code() == taketurns::ErrorCode::invalid_argument &&
+                             std::string_view(error.what()).find("is of another `receiver_name`") != std::string::npos;
+    if (error.code() != taketurns::ErrorCode::storage && !is_anothers) throw;
   }
   return 0;
 }
