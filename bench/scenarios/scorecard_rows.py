@@ -310,6 +310,16 @@ def in_own_class(row: Row, rng: Random, seed: int) -> Case:
     return to_text(case), options
 
 
+def in_own_queues(row: Row, rng: Random, seed: int) -> Case:
+    """Each job has a round-robin class of its own, as behind a shaper with a queue for each host."""
+    text, options = row(rng, seed)
+    case = tomllib.loads(text)
+    case["fabric"]["class_weights"] = [1] * 8
+    jobs = [each | {"name": f"{each['name']}{copy}"} for each in case["job"] for copy in range(each.pop("count", 1))]
+    case["job"] = [each | {"dscp": 8 * number} for number, each in enumerate(jobs)]
+    return to_text(case), options
+
+
 def untuned_file(file: Path, rng: Random, seed: int) -> Case:
     return file.read_text(), ["--untuned"]
 
@@ -358,6 +368,10 @@ ROWS: dict[str, Row] = {
     "trips-25g": partial(unlike_trips, 25_000, "1ms", 0.5),
     "tcp-vm": noisy_beside_tcp,
     "tcp-gone": after_tcp,
+    "queues-vm": partial(in_own_queues, partial(noisy, ["usual", "calm"])),
+    "queues-long": partial(in_own_queues, long_bursts),
+    "queues-unlike": partial(in_own_queues, unlike),
+    "queues-tcp": partial(in_own_queues, partial(beside_tcp, "4ms")),
     "class-tcp": partial(in_own_class, partial(beside_tcp, "4ms")),
     "class-true-tcp": partial(in_own_class, true_rate_beside_tcp),
 }

@@ -21,6 +21,10 @@ taketurns_result declare_burst(auto* endpoint, uint64_t bytes) {
   return guarded([&] { required(endpoint, "endpoint")->endpoint.declare_burst(bytes_argument(bytes)); });
 }
 
+taketurns_result set_computing(auto* endpoint, bool is_computing) {
+  return guarded([&] { required(endpoint, "endpoint")->endpoint.set_computing(is_computing); });
+}
+
 }  // namespace
 
 taketurns_result taketurns_cancel_new(taketurns_cancel** cancel) {
@@ -57,6 +61,10 @@ taketurns_result taketurns_endpoint_address(const taketurns_endpoint* endpoint, 
 
 taketurns_result taketurns_endpoint_declare_burst(taketurns_endpoint* endpoint, uint64_t bytes) {
   return declare_burst(endpoint, bytes);
+}
+
+taketurns_result taketurns_endpoint_set_computing(taketurns_endpoint* endpoint, bool is_computing) {
+  return set_computing(endpoint, is_computing);
 }
 
 taketurns_result taketurns_extend_digest(taketurns_endpoint* endpoint, const void* bytes, size_t size,
@@ -98,6 +106,10 @@ taketurns_result taketurns_group_endpoint_address(const taketurns_group_endpoint
 
 taketurns_result taketurns_group_endpoint_declare_burst(taketurns_group_endpoint* endpoint, uint64_t bytes) {
   return declare_burst(endpoint, bytes);
+}
+
+taketurns_result taketurns_group_endpoint_set_computing(taketurns_group_endpoint* endpoint, bool is_computing) {
+  return set_computing(endpoint, is_computing);
 }
 
 void taketurns_group_endpoint_free(taketurns_group_endpoint* endpoint) { delete endpoint; }

@@ -67,6 +67,11 @@ Engine& Engines::next(bool is_sender) {
                                  : engines_.emplace_back(config_, nonce_, *detector_, shard, &shard == &shards_.home());
 }
 
+void Engines::set_computing(bool is_computing) {
+  shards_.home().change(SharedReactor::Access::change,
+                        [&](auto& access) { access.transport().set_computing(is_computing); });
+}
+
 void Engines::drain() {
   std::unique_lock lock(mutex_);
   std::vector<std::reference_wrapper<Engine>> started(engines_.begin(), engines_.end());

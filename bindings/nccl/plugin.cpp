@@ -104,6 +104,13 @@ void Plugin::finalize(void* context) {
   std::erase_if(listeners_, [](const auto& entry) { return !entry.second.comm; });
 }
 
+void Plugin::set_computing(bool is_computing) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Engines> engines = engines_.engine.lock();
+  lock.unlock();
+  if (engines) engines->set_computing(is_computing);
+}
+
 int Plugin::device_count() {
   const std::lock_guard lock(mutex_);
   return static_cast<int>(config_.devices.size());

@@ -58,6 +58,9 @@ class Plugin {
   /// Null until the listener has answered.
   std::unique_ptr<Comm> connect(void* context, int device, const void* handle);
 
+  /// As Transport::set_computing(). It does nothing while there is no connection.
+  void set_computing(bool is_computing);
+
  private:
   struct EngineSlot {
     std::weak_ptr<Engines> engine;

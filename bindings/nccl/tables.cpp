@@ -1,4 +1,4 @@
-// The two tables that NCCL looks up. No exception leaves them.
+// The two tables that NCCL looks up, and the call for hints. No exception leaves them.
 #include <climits>
 
 #include "nccl/guarded.h"
@@ -162,5 +162,10 @@ extern "C" constinit const NetV8 ncclNetPlugin_v8{
     .close_receiver = close,
     .close_listener = close_listener,
 };
+
+/// Null says false. It has this form so that cuLaunchHostFunc() can call it once a GPU has got that far.
+extern "C" void taketurns_nccl_set_computing(void* is_computing) {
+  guarded([&] { Plugin::instance().set_computing(is_computing != nullptr); });
+}
 
 }  // namespace taketurns::nccl

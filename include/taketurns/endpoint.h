@@ -159,6 +159,8 @@ class Endpoint {
   Receiver open_receiver(std::string name, const ReceiverOptions& options = {});
 
   void declare_burst(Bytes size);
+  /// As Transport::set_computing().
+  void set_computing(bool is_computing);
   /// As Transport::extend_digest(). The endpoint goes on working meanwhile.
   uint64_t extend_digest(uint64_t digest, std::span<const std::byte> bytes) const;
   Statistics statistics() const;

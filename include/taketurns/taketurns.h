@@ -131,6 +131,8 @@ taketurns_result taketurns_endpoint_open_sized(size_t options_size, const taketu
                                                taketurns_endpoint** endpoint);
 taketurns_result taketurns_endpoint_address(const taketurns_endpoint* endpoint, char address[TAKETURNS_ADDRESS_SIZE]);
 taketurns_result taketurns_endpoint_declare_burst(taketurns_endpoint* endpoint, uint64_t bytes);
+/// Say true each time that you hand over data and go on computing, and false when you begin to wait for it.
+taketurns_result taketurns_endpoint_set_computing(taketurns_endpoint* endpoint, bool is_computing);
 /// Serves the endpoint for one pass on this thread, and never sleeps. The endpoint's own thread pauses until half a
 /// millisecond passes without a call. `more`, which may be NULL, says whether more work is ready at once.
 taketurns_result taketurns_endpoint_poll(taketurns_endpoint* endpoint, bool* more);
@@ -376,6 +378,7 @@ taketurns_result taketurns_group_endpoint_open_sized(size_t options_size, const 
 taketurns_result taketurns_group_endpoint_address(const taketurns_group_endpoint* endpoint,
                                                   char address[TAKETURNS_ADDRESS_SIZE]);
 taketurns_result taketurns_group_endpoint_declare_burst(taketurns_group_endpoint* endpoint, uint64_t bytes);
+taketurns_result taketurns_group_endpoint_set_computing(taketurns_group_endpoint* endpoint, bool is_computing);
 taketurns_result taketurns_group_endpoint_statistics(const taketurns_group_endpoint* endpoint,
                                                      taketurns_statistics** statistics);
 taketurns_result taketurns_group_endpoint_events(const taketurns_group_endpoint* endpoint, uint64_t after,

@@ -16,10 +16,16 @@ void SimulatedTcp::on_resume(const FlowSample& flow, Duration pause) {
   if (pause != kForever) growth_->skip(pause);
 }
 
-void SimulatedTcp::on_sample(const FlowSample& flow) {
-  flow_ = flow;
-  if (is_in_slow_start() && growth_->ends_slow_start(window_, flow.path.round_trip, flow.path.min_round_trip)) {
-    ssthresh_ = window_;
+void SimulatedTcp::on_ack(const AckEvent& ack) {
+  flow_ = ack.flow;
+  for (const PathEstimate& path : ack.timings) {
+    if (is_in_slow_start() && growth_->ends_slow_start(window_, path.round_trip, path.min_round_trip))
+      ssthresh_ = window_;
+  }
+  for (const Outcome& packets : ack.packets) {
+    if (packets.fate == Fate::delivered) on_received(packets.size, packets.sent);
+    if (packets.fate == Fate::lost) on_lost(packets.sent);
+    if (packets.fate == Fate::spurious) on_spurious_loss(packets.sent);
   }
 }
 
@@ -28,14 +34,14 @@ bool SimulatedTcp::is_window_limited() const {
   return window_ < max_in_flight / flow_.packet * (is_in_slow_start() ? 2 : 1);
 }
 
-void SimulatedTcp::on_received(Bytes size, Time sent, Time now) {
+void SimulatedTcp::on_received(Bytes size, Time sent) {
   if (loss_round_.covers(sent) || !is_window_limited()) return;
   const double acked = size / flow_.packet;
-  window_ = is_in_slow_start() ? window_ + acked : growth_->grow(window_, acked, now);
+  window_ = is_in_slow_start() ? window_ + acked : growth_->grow(window_, acked, flow_.now);
 }
 
-void SimulatedTcp::on_lost(Bytes /*size*/, Time sent, Time now) {
-  if (!loss_round_.on_lost(sent, now)) return;
+void SimulatedTcp::on_lost(Time sent) {
+  if (!loss_round_.on_lost(sent, flow_.now)) return;
   before_cut_ = window_;
   ssthresh_ = window_ = std::max(growth_->cut(window_), kMinWindow);
 }

@@ -16,14 +16,14 @@ class SimulatedTcp final : public Controller {
       : nic_rate_(setup.nic_rate), growth_(std::move(growth)) {}
 
   void on_resume(const FlowSample& flow, Duration pause) override;
-  void on_sample(const FlowSample& flow) override;
-  void on_received(Bytes size, Time sent, Time now) override;
-  void on_lost(Bytes size, Time sent, Time now) override;
-  void on_spurious_loss(Time sent) override;
+  void on_ack(const AckEvent& ack) override;
   Allowance allowance(Time now) const override;
   double weight() const override { return 1; }
 
  private:
+  void on_received(Bytes size, Time sent);
+  void on_lost(Time sent);
+  void on_spurious_loss(Time sent);
   bool is_in_slow_start() const { return window_ < ssthresh_; }
   /// A window grows only while the flow can fill it.
   bool is_window_limited() const;

@@ -5,7 +5,6 @@
 #include "base/ring.h"
 #include "context/send_ahead.h"
 #include "control/joint_rate.h"
-#include "control/split_flows.h"
 #include "platform/rail.h"
 #include "platform/timer.h"
 
@@ -50,7 +49,6 @@ class Nic {
   Duration lead() const;
   /// A fast flow states its path's buffer, which then limits the lead in place of the queue budget.
   void set_buffer(Duration buffer) { buffer_ = buffer; }
-  SplitFlows& split_flows() { return split_flows_; }
   JointRate& joint_rate() { return joint_rate_; }
   SendAhead& ahead() { return ahead_; }
   /// Queues the client for on_can_send(). Urgent requests are served before all others.
@@ -79,7 +77,6 @@ class Nic {
   const size_t count_;
   const Duration fast_lead_;
   SendAhead ahead_;
-  SplitFlows split_flows_;
   JointRate joint_rate_;
   Timer wake_;  // This timer does nothing but cause another poll.
   Ring<Client*> waiting_;

@@ -3,38 +3,51 @@
 #include <atomic>
 #include <mutex>
 
-#include "control/burst_tracker.h"
+#include "control/turn_policy.h"
 
 namespace taketurns {
 
-/// The one BurstTracker of an endpoint's shards, with the same calls. Their threads may make them at once.
+/// The one BurstTracker, JobStanding and TurnPolicy of an endpoint's shards, with their calls. Their threads may make
+/// them at once.
 class SharedBursts {
  public:
   /// With one shard it takes no lock.
-  SharedBursts(const Settings& settings, int shards) : is_shared_(shards > 1), tracker_(settings) {}
+  SharedBursts(const Settings& settings, int shards)
+      : is_shared_(shards > 1), job_(tracker_, settings.queue_budget), policy_(settings.policy, tracker_, job_) {}
 
   void declare(Bytes size, Time now) { locked()->declare(size, latest(now)); }
   void suggest(Bytes size, Time now) { locked()->suggest(size, latest(now)); }
-  void on_queued(BurstPart& part, Bytes size, Time now) { locked()->on_queued(part, size, latest(now)); }
-  void on_acknowledged(BurstPart& part, Bytes size, Time now) { locked()->on_acknowledged(part, size, latest(now)); }
-  void on_discarded(BurstPart& part, Bytes size, Time now) { locked()->on_discarded(part, size, latest(now)); }
-  void on_resumed(BurstPart& part, Bytes size, Time now) { locked()->on_resumed(part, size, latest(now)); }
-  void on_arrival(Time now) { locked()->on_arrival(latest(now)); }
+  void set_computing(bool is_computing, Time now) { locked()->set_computing(is_computing, latest(now)); }
+  void on_queued(BurstPart& part, Bytes size, Time now) { change(&BurstTracker::on_queued, part, size, now); }
+  void on_acknowledged(BurstPart& part, Bytes size, Time now) {
+    change(&BurstTracker::on_acknowledged, part, size, now);
+  }
+  void on_discarded(BurstPart& part, Bytes size, Time now) { change(&BurstTracker::on_discarded, part, size, now); }
+  void on_resumed(BurstPart& part, Bytes size, Time now) { change(&BurstTracker::on_resumed, part, size, now); }
   void on_path_alive(Time now) { locked()->on_path_alive(latest(now)); }
-  void on_round_trip(Duration time) { locked()->on_round_trip(time); }
+  void on_round_trip(Duration time) {
+    const Locked tracker = locked();
+    tracker->on_round_trip(time);
+    job_.on_round_trip(time);
+  }
   void on_report(const void* source, const ProgressReport& report, Time now) {
-    locked()->on_report(source, report, latest(now));
+    locked().job.on_report(source, report, latest(now));
   }
   void on_flow_busy(bool busy) {
     const Locked tracker = locked();
     tracker->on_flow_busy(busy);
     busy_flows_.store(tracker->busy_flows(), std::memory_order_relaxed);
   }
+  double own_progress() const { return locked().job.own_progress(); }
+  void set_lead(double lead) { locked().job.set_lead(lead); }
   void set_bids(const Bids& bids) { locked()->set_bids(bids); }
 
   int busy_flows() const { return busy_flows_.load(std::memory_order_relaxed); }
-  double bid_part() const { return locked()->bid_part(); }
-  std::optional<ProgressReport> progress_report(Time now) const { return locked()->progress_report(latest(now)); }
+  Share share_of(const Params& params, const BurstPart& part, const FlowFacts& flow) const {
+    const Locked held = locked();
+    return policy_.share_of(params, part, flow);
+  }
+  std::optional<ProgressReport> progress_report(Time now) const { return locked().job.report(latest(now)); }
   std::optional<BurstProgress> progress(const BurstPart& part) const { return locked()->progress(part); }
   uint64_t begun() const { return locked()->begun(); }
   Rate best_rate() const { return locked()->best_rate(); }
@@ -45,6 +58,7 @@ class SharedBursts {
     BurstTracker* operator->() const { return &tracker; }
 
     BurstTracker& tracker;
+    JobStanding& job;
     std::unique_lock<std::mutex> lock;
   };
 
@@ -53,7 +67,12 @@ class SharedBursts {
     constexpr int kTries = 256;
     std::unique_lock lock(mutex_, std::defer_lock);
     for (int tries = 0; is_shared_ && !lock; ++tries) tries < kTries ? void(lock.try_lock()) : lock.lock();
-    return {tracker_, std::move(lock)};
+    return {tracker_, job_, std::move(lock)};
+  }
+  void change(void (BurstTracker::*event)(BurstPart&, Bytes, Time), BurstPart& part, Bytes size, Time now) {
+    const Locked held = locked();
+    (tracker_.*event)(part, size, latest(now));
+    job_.follow(part);
   }
   /// Keeps the tracker's time from going back, since each shard reads the clock by itself. The lock must be held.
   Time latest(Time now) const { return latest_ = std::max(latest_, now); }
@@ -63,6 +82,8 @@ class SharedBursts {
   alignas(64) mutable std::mutex mutex_;
   mutable Time latest_ = Time::min();
   mutable BurstTracker tracker_;
+  mutable JobStanding job_;
+  mutable TurnPolicy policy_;
 };
 
 }  // namespace taketurns

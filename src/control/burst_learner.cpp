@@ -38,24 +38,21 @@ bool BurstLearner::on_queued(Time now, Bytes size) {
   const bool is_first = pauses_.empty();
   if (is_first) remember(kPauseBeforeAll);
   const Duration pause = now - std::exchange(idle_since_, std::nullopt).value_or(now);
-  const bool begins = is_first || (pause >= kMinPause && ends_burst(pause, now));
+  const bool begins = is_first || (pause >= kMinPause && ends_burst(pause));
   if (begins) {
     last_size_ = queued();
     burst_start_ = position_;
-    overlap_.on_burst(period_ ? period_->size : Bytes(), now);
   }
-  if (begins || (pause >= kMinPause && is_long(pause))) runs_.begin();
+  run_begins_ = begins || (pause >= kMinPause && is_long(pause));
+  if (run_begins_) runs_.begin();
   runs_.on_queued(size);
-  short_run_ = runs_.number_if_within(expected_size().value_or(Bytes()) * 0.5);
+  is_short_run_ = runs_.may_end_within(expected_size().value_or(Bytes()) * 0.5);
   position_ += size;
-  if (overlap_.computes_through(queued())) short_run_.reset();
   return begins;
 }
 
 void BurstLearner::on_drained(Time now) {
-  if (idle_since_) return;
-  idle_since_ = silent_since_ = now;
-  silence_ = {};
+  if (!idle_since_) idle_since_ = now;
 }
 
 std::optional<Bytes> BurstLearner::expected_size() const {
@@ -63,15 +60,8 @@ std::optional<Bytes> BurstLearner::expected_size() const {
   return last_size_ > Bytes() ? std::optional(last_size_) : std::nullopt;
 }
 
-bool BurstLearner::ends_burst(Duration pause, Time now) {
+bool BurstLearner::ends_burst(Duration pause) {
   remember(pause);
-  const Duration silence = std::max(silence_, now - silent_since_);
-  // A backward pass may hold a longer pause than the forward pass. But a burst ends where the job waits.
-  if (period_ && overlap_.on_pause(queued(), pause, silence, now)) {
-    period_->pause = pause;
-    period_->is_fixed = true;
-    return true;
-  }
   if (const std::optional<Period> found = find_period(); found && should_adopt(*found)) {
     period_ = found;
     return true;
@@ -109,7 +99,7 @@ bool BurstLearner::should_adopt(const Period& found) const {
   const bool is_shorter = clearly_longer(period_->pause, found.pause);
   if (same_size(found.size, period_->size)) {
     // The first pause that fitted was probably the right one, since a job starts at the beginning of an iteration.
-    return period_->misses > 0 ? !is_shorter : !period_->is_fixed && far_longer(found.pause, period_->pause);
+    return period_->misses > 0 ? !is_shorter : far_longer(found.pause, period_->pause);
   }
   if (clearly_longer(found.pause, period_->pause)) return true;
   return (found.size < period_->size || period_->misses > 0) && !is_shorter;

@@ -1,14 +1,20 @@
-// Finds the bursts of an application that declares none.
+// Finds the bursts of an application that says nothing of them.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
-#include <utility>
 
-#include "control/overlap.h"
 #include "control/runs.h"
 
 namespace taketurns {
+
+/// A shorter silence is a round trip between the steps of a collective, or the host's scheduling.
+inline constexpr Duration kMinPause = std::chrono::milliseconds(2);
+/// Byte counts that differ by this part of a burst are the same. Buckets are rounded, and small messages come and go.
+inline constexpr double kSizeTolerance = 0.01;
+
+inline bool is_near(Bytes a, Bytes b, Bytes burst) { return std::max(a, b) - std::min(a, b) <= burst * kSizeTolerance; }
 
 /// A burst is what a job sends between two long pauses, in which it computes.
 ///
@@ -26,16 +32,15 @@ class BurstLearner {
   bool on_queued(Time now, Bytes size);
   /// All that was queued has been delivered. The burst may yet go on.
   void on_drained(Time now);
-  /// A peer's data has arrived, for which the job may have been waiting.
-  void on_arrival(Time now) { silence_ = std::max(silence_, now - std::exchange(silent_since_, now)); }
   /// Bytes that were queued earlier are being sent again, so the time since on_drained() was no pause of the job's.
   void on_resumed() { idle_since_.reset(); }
 
   /// The forecast of the present burst's whole size. There is none during the first burst.
   std::optional<Bytes> expected_size() const;
-  /// The number of the present run, for as long as it may turn out to be at most half of that size.
-  std::optional<uint64_t> short_run() const { return short_run_; }
-  const Overlap& overlap() const { return overlap_; }
+  /// Whether the present run may yet turn out to be at most half of that size.
+  bool is_short_run() const { return is_short_run_; }
+  /// Whether the bytes that were queued last began a run.
+  bool run_begins() const { return run_begins_; }
 
  private:
   struct Pause {
@@ -46,14 +51,13 @@ class BurstLearner {
 
   struct Period {
     Bytes size;
-    Duration pause;         // The length of the pause that ends each burst.
-    int hits = 0;           // How many bursts have had this size since it was adopted.
-    int misses = 0;         // How many of the latest bursts in a row have not.
-    bool is_fixed = false;  // The job has been seen to wait where the period ends.
+    Duration pause;  // The length of the pause that ends each burst.
+    int hits = 0;    // How many bursts have had this size since it was adopted.
+    int misses = 0;  // How many of the latest bursts in a row have not.
   };
 
   Bytes queued() const { return position_ - burst_start_; }
-  bool ends_burst(Duration pause, Time now);
+  bool ends_burst(Duration pause);
   bool follow_period(Duration pause);
   bool should_adopt(const Period& found) const;
   bool is_long(Duration pause) const;
@@ -64,12 +68,10 @@ class BurstLearner {
 
   std::deque<Pause> pauses_;
   std::optional<Period> period_;
-  Overlap overlap_;
   Runs runs_;
-  std::optional<uint64_t> short_run_;
+  bool is_short_run_ = false;
+  bool run_begins_ = false;
   std::optional<Time> idle_since_;
-  Time silent_since_;
-  Duration silence_{};  // The longest part of the present pause in which nothing has arrived.
   Bytes position_;
   Bytes burst_start_;
   Bytes last_size_;

@@ -1,51 +1,49 @@
 #pragma once
 
-#include "control/guard_sample.h"
-#include "control/params.h"
+#include "control/overflow_watch.h"
+#include "control/throughput.h"
 
 namespace taketurns {
 
-/// What a flow keeps in flight beside competing traffic, as a time at its peak rate. Senders on a FIFO link share it in
-/// the ratio of what they have in flight, so the claim follows what the others keep in the queue.
-///
-/// Each `link` is the link's rate as far as the flow knows it, as a part of its peak rate.
+/// What a flow sends beside traffic that ignores delay. It aims at most of the link, with a window that like TCP's
+/// gives way only to loss. Flows grow by the same steps and lose the same part, so their claims become equal.
 class Claim {
  public:
-  /// `budget` is that of all the path's queues together.
-  Claim(const Params& params, Seconds budget) : params_(params), budget_(budget), buffer_(budget) {}
+  Claim(Rate nic_rate, const Throughput& throughput, const OverflowWatch& overflows)
+      : nic_rate_(nic_rate), throughput_(throughput), overflows_(overflows) {}
 
-  Seconds size() const { return size_; }
-  bool has_lost() const { return lost_ > Seconds{}; }
-  /// So much has been lost that other flows are probably claiming too.
-  bool has_flooded() const { return lost_ > params_.flood * first_size_; }
-  /// Such a queue is well on its way to the end of the buffer.
-  bool fills_buffer(Seconds queue) const { return queue > params_.near_full / 2 * buffer_; }
-  /// What the others have in flight when they hold this queue, as a time at the link's rate.
-  Seconds in_flight(Seconds queue, const GuardSample& sample) const;
+  /// The flow begins to compete,
+  void begin(const LawView& law);
+  /// or has data again after a pause.
+  void on_resume(const LawView& law, Seconds pause);
+  /// It `grows` while the flow competes, outside drains. So many `flows` of the endpoint share the link, and so
+  /// much of the burst is `done`.
+  void on_timing(const LawView& law, int flows, bool grows, double done);
+  /// The flow has lost this part of a round trip's packets.
+  void on_lost(const LawView& law, double part);
 
-  void on_resume();
-  /// Learns the size of the buffer, also while there is no claim.
-  void observe(Seconds queue, Seconds mean_queue);
-  /// Claims `ratio` times as much as the others have in flight, when they hold the queue `others`. If only a part
-  /// of the last claim fitted the buffer, this one begins with that part.
-  void begin(double ratio, Seconds others, const GuardSample& sample, double link);
-  void end();
-  /// Grows with what the others have in flight, as in TCP's slow start.
-  void keep_up(const GuardSample& sample, Seconds mean_queue, double link);
-  /// `is_short` says that the flow has less than the share that it aims at.
-  void follow(const GuardSample& sample, Seconds mean_queue, double link, bool is_short);
-  void on_lost(Seconds lost);
+  /// That of all the endpoint's flows together, as are the rest.
+  Rate rate() const { return rate_; }
+  /// If not, the peak may be only the flow's share beside the other traffic.
+  bool has_seen_link(const LawView& law) const;
+  /// The link's rate, as far as the flow knows it.
+  Rate link(const LawView& law) const;
 
  private:
-  const Params& params_;
-  const Seconds budget_;
-  Seconds buffer_;        // The budget, until the path has held more or has overflowed sooner.
-  Seconds peak_queue_{};  // Since the flow last resumed.
-  Seconds size_{};
-  Seconds first_size_{};
-  Seconds full_size_{};  // Had nothing ever been lost.
-  Seconds lost_{};
-  double fit_ = 1;  // The part of its full size with which the last claim ended.
+  void fall_behind(const LawView& law, Seconds time);
+  double turn(const LawView& law) const;
+  void grow(const LawView& law);
+
+  const Rate nic_rate_;
+  const Throughput& throughput_;
+  const OverflowWatch& overflows_;
+  int flows_ = 1;
+  double done_ = 0.5;
+  Bytes window_;
+  Rate rate_;
+  Bytes behind_;          // Half of the link.
+  Rate stuck_at_;         // A peak that the claim has not raised,
+  double stuck_for_ = 0;  // for so many periods between drains.
 };
 
 }  // namespace taketurns

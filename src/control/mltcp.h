@@ -11,16 +11,17 @@ class Mltcp final : public Controller {
   explicit Mltcp(const FlowSetup& setup) : setup_(setup) {}
 
   void on_resume(const FlowSample& flow, Duration pause) override;
-  void on_sample(const FlowSample& flow) override { flow_ = flow; }
-  void on_received(Bytes size, Time sent, Time now) override;
-  void on_lost(Bytes size, Time sent, Time now) override;
-  void on_spurious_loss(Time sent) override;
+  void on_ack(const AckEvent& ack) override;
   void on_nic_rate(Rate rate) override { setup_.nic_rate = rate; }
   Allowance allowance(Time now) const override;
   double weight() const override;
 
  private:
   static constexpr double kInitialPackets = 10;
+
+  void on_received(Bytes size, Time sent);
+  void on_lost(Time sent);
+  void on_spurious_loss(Time sent);
 
   FlowSetup setup_;
   FlowSample flow_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 
 #include "taketurns/units.h"
 
@@ -17,11 +16,11 @@ class Runs {
   void begin() { sizes_[++number_ % sizes_.size()] = {}; }
   void on_queued(Bytes size) { sizes_[number_ % sizes_.size()] += size; }
 
-  /// The present run's number, if it may yet end within `most` bytes, as a recent one has.
-  std::optional<uint64_t> number_if_within(Bytes most) const {
+  /// Whether the present run may yet end within `most` bytes, as a recent one has.
+  bool may_end_within(Bytes most) const {
     const Bytes& queued = sizes_[number_ % sizes_.size()];
     const auto fits = [&](const Bytes& size) { return &size != &queued && size <= most && queued < size * kMaxGrowth; };
-    return std::ranges::any_of(sizes_, fits) ? std::optional(number_) : std::nullopt;
+    return std::ranges::any_of(sizes_, fits);
   }
 
  private:

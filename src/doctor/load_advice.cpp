@@ -48,14 +48,14 @@ Finding judge_rate(const End& from, Rate measured) {
   const std::string both =
       fmt::format("{}, and {} {}.", text, is_set ? "nic_rate is" : "the NIC states", to_string(*stated));
   if (*stated > measured * kRateTolerance) {
-    return {"rate", Verdict::change, both + " A sender's first bursts overrun the path.", remedy};
+    return {"rate", Verdict::change, both + " Senders must find the true rate in each new flow.", remedy};
   }
   if (measured > *stated * kRateTolerance)
     return {"rate", Verdict::change, both + " Senders leave the rest idle.", remedy};
   return {"rate", Verdict::ok, both};
 }
 
-// Flows learn the buffer by themselves, so no size calls for a change.
+// Flows shorten their queue when it overflows, so no size calls for a change.
 Finding judge_buffer(const Load& load) {
   const Bytes queued = load.delivery_rate * load.queue;
   if (load.held_by_sender > queued * 0.5) {

@@ -145,7 +145,7 @@ Finding judge_delay(const End& from) {
   const std::string text = fmt::format("The round trip takes {}, and the delay this way varies by {}.",
                                        to_string(from.outbound.round_trip), to_string(from.outbound.jitter));
   if (from.outbound.jitter <= from.settings.queue_budget * kJitterPartOfBudget) return {"delay", Verdict::ok, text};
-  return {"delay", Verdict::change, text + " Senders take so much jitter for a queue, and slow down.",
+  return {"delay", Verdict::change, text + " Senders keep a queue of many times that, which the buffers may not hold.",
           "If other traffic shares the path, run again without it. Otherwise give the hosts' network interrupts and "
           "virtual switches cores of their own."};
 }

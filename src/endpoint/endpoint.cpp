@@ -85,6 +85,10 @@ void Endpoint::declare_burst(Bytes size) {
   reactor().change(Access::change, [&](Access& access) { access.transport().declare_burst(size); });
 }
 
+void Endpoint::set_computing(bool is_computing) {
+  reactor().change(Access::change, [&](Access& access) { access.transport().set_computing(is_computing); });
+}
+
 uint64_t Endpoint::extend_digest(uint64_t digest, std::span<const std::byte> bytes) const {
   const uint64_t extended = extend_fingerprint(digest, bytes);
   reactor().source_checks().on_digested(digest, bytes.size(), extended);

@@ -293,6 +293,10 @@ void ApplicationTransport::declare_burst(Bytes size) {
   change([&] { core_->declare_burst(size); });
 }
 
+void ApplicationTransport::set_computing(bool is_computing) {
+  change([&] { core_->set_computing(is_computing); });
+}
+
 void ApplicationTransport::set_bids(const Bids& bids) {
   change([&] { core_->set_bids(bids); });
 }

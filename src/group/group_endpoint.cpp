@@ -335,4 +335,8 @@ void GroupEndpoint::declare_burst(Bytes size) const {
   state_->call([size](Transport& transport) { transport.declare_burst(size); });
 }
 
+void GroupEndpoint::set_computing(bool is_computing) const {
+  state_->call([is_computing](Transport& transport) { transport.set_computing(is_computing); });
+}
+
 }  // namespace taketurns

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "context/context.h"
 #include "control/controller.h"
 #include "path/batch_sizer.h"
@@ -42,7 +44,6 @@ class FlowControl {
   bool ack_is_delayed() const { return sizer_.ack_is_delayed(); }
   /// How often to probe the path's delay while the flow waits with nothing in flight.
   Duration probe_interval() const { return allowance_.probe_interval; }
-  bool is_policed() const { return status().policer_rate > Rate(); }
   /// A policer may count packets, and then charges a probe as much as data. So it gets few of them.
   Duration least_probe_gap() const;
 
@@ -52,8 +53,8 @@ class FlowControl {
   Duration on_timing(const DelaySample& timing);
   /// These three are for bulk data only.
   void on_received(Bytes size, Time sent);
-  void on_lost(Bytes size, Time sent) { controller_->on_lost(size * whole_.count(), sent, context_.clock.now()); }
-  void on_spurious_loss(Time sent) { controller_->on_spurious_loss(sent); }
+  void on_lost(Bytes size, Time sent) { outcomes_.push_back({Fate::lost, size * whole_.count(), sent}); }
+  void on_spurious_loss(Time sent) { outcomes_.push_back({Fate::spurious, Bytes(), sent}); }
   void on_receiver_overflow();
   /// Call this when the flow has gained or lost a NIC. The rate must be above zero.
   void set_nic_rate(Rate rate) { controller_->on_nic_rate(nic_rate_ = rate); }
@@ -74,8 +75,10 @@ class FlowControl {
   Duration grain() const;
   Duration batch_grain() const;
   FlowSample sample() const;
+  void report_ack();
   Bytes window() const { return std::min(allowance_.window, demand_.receiver_window); }
   BatchSizer::Limits limits() const;
+  bool is_policed() const { return policer_rate_ > Rate(); }
   bool owes_ack_request() const;
   bool needs_no_pacing() const;
   void send_ahead();
@@ -86,17 +89,22 @@ class FlowControl {
   Context& context_;
   Rate nic_rate_;
   const bool rate_is_stated_;  // By the settings, or by a hardware driver.
+  const int trunks_;
   const BurstPart& part_;
   FlowPart whole_;  // The controller deals with the whole flow, and `allowance_` is this session's part.
   PathDelay path_;
   std::unique_ptr<Controller> controller_;
+  std::vector<PathEstimate> timings_;  // These two are what the controller has not been told yet.
+  std::vector<Outcome> outcomes_;
   Allowance allowance_;
+  Rate policer_rate_;
   Pacer pacer_;
   BatchSizer sizer_;
   Demand demand_;
   double joint_part_ = 0;  // It is zero unless the flow is joint and has data to send.
   Bytes most_backlog_;     // Since that was last zero.
   bool is_paced_ = true;
+  Time last_received_;
   Time spreads_window_until_ = Time::min();
   std::optional<Time> last_active_;  // When bulk data was last waiting or in flight.
 };

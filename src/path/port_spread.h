@@ -19,6 +19,7 @@ class PortSpread {
   bool is_narrow() const { return width() < ports_; }
   /// When the latest packet that was overtaken was sent. Probes can tell whether another path was the cause.
   Time last_overtaken() const { return last_overtaken_; }
+  bool has_been_overtaken() const { return last_overtaken_ > Time::min(); }
 
   /// `arrival` is by the peer's clock, in Ticks. Less overtaking than `margin` may be the hosts' doing.
   void on_arrival(Time sent, uint32_t arrival, bool is_path_probe, Duration margin);

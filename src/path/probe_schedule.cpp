@@ -11,7 +11,6 @@ constexpr Duration kMaxProbeInterval = 50ms;
 constexpr Duration kUnforeseenQueue = 100us;
 // A flow in an incast can lose all its data for many rounds and see no queue. It would starve if it waited.
 constexpr int kRoundsToWait = 16;
-constexpr int kPolicedRoundsToWait = 3;
 constexpr Duration kFirstBaseRttInterval = 3ms;
 constexpr size_t kBaseRttProbesPerDoubling = 4;
 constexpr size_t kMaxBaseRttDoublings = 9;
@@ -52,10 +51,9 @@ Duration ProbeSchedule::backoff() const {
 }
 
 // Probes take what a policer allows as soon as it does, so data that followed their Acks at once would never pass.
-Time ProbeSchedule::data_due(bool is_policed) const {
+Time ProbeSchedule::data_due() const {
   const bool meets_queue = path_.estimate().both_ways >= std::max(kUnforeseenQueue, path_.min_round_trip());
-  if (!losses_ || meets_queue || losses_->rounds < (is_policed ? kPolicedRoundsToWait : kRoundsToWait))
-    return Time::min();
+  if (!losses_ || meets_queue || losses_->rounds < kRoundsToWait) return Time::min();
   const Duration wait = std::min(2 * (losses_->last - losses_->first), kMaxProbeInterval);
   return clock_.now() + wait - (clock_.awake() - losses_->last);
 }

@@ -33,7 +33,7 @@ class ProbeSchedule {
   bool path_is_silent() const;
 
   /// Data waits until then, if all of it has lately been lost with no queue.
-  Time data_due(bool is_policed) const;
+  Time data_due() const;
   /// No probe of the data or of the queue goes before then. `least_gap` is what a policer's limit asks for.
   Time earliest_probe(Duration least_gap) const;
   /// When to send a tail loss probe, which reveals the loss of the last packets. It is sooner if there is no more data.

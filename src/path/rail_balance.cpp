@@ -155,6 +155,12 @@ Duration RailBalance::mean_queue(RailIndex rail, Duration own) const {
   return to_duration(sum / weights);
 }
 
+Duration RailBalance::mean_length() const {
+  Seconds sum{};
+  for (const RailIndex rail : in_use_) sum += loads_[rail].share * Seconds(loads_[rail].length);
+  return to_duration(sum);
+}
+
 void RailBalance::on_sent(RailIndex rail, Bytes size) {
   if (rail >= loads_.size()) return;
   loads_[rail].is_current &= loads_[rail].in_flight > Bytes();
@@ -181,7 +187,10 @@ void RailBalance::on_lost(RailIndex rail, Bytes size) {
 void RailBalance::on_timing(const SentBatch& batch, Duration delay, Duration rest) {
   if (batch.rail >= loads_.size() || loads_[batch.rail].share == 0) return;
   Load& load = loads_[batch.rail];
-  if (batch.sent <= load.timed) return;
+  // By its time of sending, the first batch of a train would stand for the whole pause before it, and it meets no
+  // queue.
+  const Time arrived = batch.sent + delay;
+  if (arrived <= load.timed) return;
   load.queue = std::max(delay - load.length, Duration{});
   load.is_current = true;
   Seconds mean{};
@@ -193,8 +202,8 @@ void RailBalance::on_timing(const SentBatch& batch, Duration delay, Duration res
   const Seconds trip = rest + peak_queue_ + Seconds(kNoiseSeconds);
   const double error = (mean - load.queue) / trip;
   const double most_trips = error > 0 ? std::clamp(top_share_ / load.share / 2, 1.0, kMaxTrips) : 1;
-  const Time last = std::max(std::exchange(load.timed, batch.sent), batch.sent - to_duration(trip * most_trips));
-  const double trips = (batch.sent - last) / trip;
+  const Time last = std::max(std::exchange(load.timed, arrived), arrived - to_duration(trip * most_trips));
+  const double trips = (arrived - last) / trip;
   load.persistence = (load.persistence * error > 0 ? load.persistence : 0) + error * std::min(trips, 1.0);
   const double gain = kGain * std::clamp(std::abs(load.persistence) * kSpeedUpPerError, 1.0, kMaxSpeedUp);
   const double leak = kLeak * (load.stated - load.share) / std::max(load.stated, load.share);
@@ -202,8 +211,17 @@ void RailBalance::on_timing(const SentBatch& batch, Duration delay, Duration res
   normalize();
 }
 
+Duration RailBalance::note_order(Time sent, Duration delay) {
+  if (sent >= latest_sent_) {
+    latest_sent_ = sent;
+    latest_delay_ = delay;
+  }
+  return sent + delay > latest_sent_ + latest_delay_ ? delay - latest_delay_ : Duration{};
+}
+
 // Lengths are differences between the least delays over one period. So a queue that all rails share is never taken for
-// a length, even by a rail that is first used while it stands.
+// a length, even by a rail that is first used while it stands. One rail may be timed in a lull that the others miss,
+// so a length is also no more than other rails have overtaken by, which they cannot do in one queue.
 void RailBalance::measure_length(const SentBatch& batch, Duration delay) {
   if (batch.rail >= loads_.size()) return;
   Load& load = loads_[batch.rail];
@@ -217,7 +235,10 @@ void RailBalance::measure_length(const SentBatch& batch, Duration delay) {
     }
   }
   load.length = std::min(load.length, delay);
-  if (load.timings == kTimingsForLength && delay >= load.least) return;
+  const Duration overtaken_by = note_order(batch.sent, delay);
+  const bool is_news = delay < load.least || (overtaken_by > load.overtaken_by && load.length == load.overtaken_by);
+  load.overtaken_by = std::max(load.overtaken_by, overtaken_by);
+  if (load.timings == kTimingsForLength && !is_news) return;
   load.least = std::min(load.least, delay);
   load.timings = std::min(load.timings + 1, kTimingsForLength);
   const auto least_of = [](const Load& each) { return std::min(each.least, each.least_before); };
@@ -225,7 +246,7 @@ void RailBalance::measure_length(const SentBatch& batch, Duration delay) {
   for (const RailIndex rail : in_use_) {
     Load& each = loads_[rail];
     if (each.timings < kTimingsForLength) continue;
-    const Duration length = least_of(each) - shortest;
+    const Duration length = std::min(least_of(each) - shortest, each.overtaken_by);
     // Its length has been taken for a queue, which has cost it its share.
     if (length > std::exchange(each.length, length) + trip_ / 4) each.share = std::max(each.share, each.stated);
   }

@@ -35,6 +35,8 @@ class RailBalance {
   Duration mean_queue(RailIndex rail, Duration own) const;
   /// A rail's length is its extra one-way delay over the shortest, without any queue.
   Duration length(RailIndex rail) const { return rail < loads_.size() ? loads_[rail].length : Duration{}; }
+  /// Weighted by their shares.
+  Duration mean_length() const;
 
   /// These are for bulk data only.
   void on_sent(RailIndex rail, Bytes size);
@@ -58,10 +60,11 @@ class RailBalance {
     Seconds queue{};
     bool is_current = false;   // It has had data in flight ever since `queue` was measured.
     double persistence = 0;    // Its error, summed over the round trips since that last changed its sign.
-    Time timed = Time::min();  // When the latest of its timed batches was sent.
+    Time timed = Time::min();  // When the latest of its timed batches arrived.
     Duration length{};
     Duration least = kForever;  // The least delays in this round of measuring and in the last.
     Duration least_before = kForever;
+    Duration overtaken_by{};  // The most by which a later batch of another rail has been quicker.
     int timings = 0;
     bool was_measured = false;
   };
@@ -69,6 +72,8 @@ class RailBalance {
   void suggest_shares(std::span<const Usable> rails);
   double counted(const Load& load) const;
   void normalize();
+  /// Returns how much quicker a later batch was, if one has arrived first.
+  Duration note_order(Time sent, Duration delay);
 
   std::vector<Load> loads_;  // By rail.
   std::vector<RailIndex> in_use_;
@@ -77,6 +82,8 @@ class RailBalance {
   Time peak_time_;
   double top_share_ = 1;
   Time round_ends_ = kNever;
+  Time latest_sent_;  // These two are of the last sent among the batches that have been timed.
+  Duration latest_delay_{};
 };
 
 }  // namespace taketurns

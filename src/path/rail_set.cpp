@@ -29,6 +29,8 @@ constexpr Duration kLogAfter = 250ms;
 constexpr int kMissedToLog = 4;
 // A new rail may first have to wait for ARP, or for IPv6 to check its address.
 constexpr Duration kTimeToResolve = 3s;
+// A rail that fails again this soon is probably too slow for its share, and gets less when it is next taken up.
+constexpr Duration kProbation = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -190,7 +192,7 @@ void RailSet::take_up(RailIndex rail, PortIndex port) {
   if (member.probes <= 1 && member.lost_batches == kLostBatches) balance_.distrust(rail);
   if (member.full_probes > 1) member.carrier->mtu.retry_soon();
   member.lost_batches = member.full_probes = 0;
-  member.last_settled = context_.clock.now();
+  member.last_settled = member.taken_up = context_.clock.now();
   member.is_logged = false;
   context_.nics.on_rail_answered(member.rail);
   choose_rails();
@@ -198,6 +200,7 @@ void RailSet::take_up(RailIndex rail, PortIndex port) {
 
 void RailSet::set_aside(Member& member) {
   const Time now = context_.clock.now();
+  if (member.taken_up > now - kProbation) balance_.distrust(static_cast<RailIndex>(&member - members_.data()));
   member.state = State::silent;
   member.unanswered_since = std::min(member.unanswered_since, now);
   next_exploration_ = Time::min();

@@ -74,6 +74,8 @@ class RailSet {
   bool uses_several() const { return in_use_.size() > 1; }
   /// As in RailBalance.
   Duration mean_queue(RailIndex rail, Duration own) const { return balance_.mean_queue(rail, own); }
+  Duration mean_length() const { return balance_.mean_length(); }
+  Duration length_of(RailIndex rail) const { return balance_.length(rail); }
   /// The part of a path's delay that is no queue.
   Duration detour(PathId path) const;
   /// A further part, which is too short to treat as a detour. See PortLength.
@@ -141,6 +143,7 @@ class RailSet {
     int full_probes = 0;   // Since it was set aside.
     LossRun losses;
     Time last_failure = Time::min();
+    Time taken_up = Time::min();
     int lost_echoes = 0;  // Large ones in a row, each of which a small one followed.
     bool awaits_large_echo = false;
     Time last_settled = Time::min();  // When the latest batch that has arrived or is lost was sent.

@@ -107,7 +107,7 @@ std::optional<std::string_view> OutboundFlow::broken_invariant() const {
   return udp_ ? udp_->broken_invariant() : std::nullopt;
 }
 
-// A responder that still knows the session ignores these Hellos, so the session survives a slow or broken path.
+// A responder that still knows the session opens no other for these Hellos, so it survives a slow or broken path.
 void OutboundFlow::connect() {
   monitor();
   const Duration limit = kReconnectAfter + 2 * context_.clock.patience();

@@ -162,12 +162,13 @@ void OutboundSession::on_timing(const Ack& ack, const Ack::Timing& timing, Time 
   const Time now = context_.clock.now();
   const Duration in_network = std::max<Duration>(arrived - timed.sent - Tick(timing.hold), {});
   // A path probe may measure a path that carries no data, so congestion control ignores it unless it is the first
-  // sample.
-  const bool is_priced = !control_.path().has_samples() || (!timed.is_path_probe && rails_.is_priced(timed.rail));
-  // An overtaken sample from a detour tells of a queue that is long past, so it stands for no time.
+  // sample. It also ignores a batch that others have long overtaken, whose queue is old news of another path.
   const Duration detour = rails_.detour({timed.rail, timed.port});
-  const Duration stands_for =
-      detour > PortLength::kMax && timed.sent < control_.path().estimate().sent ? Duration{} : timed.since_last;
+  const Duration overtaken_by = control_.path().estimate().sent - timed.sent;
+  const bool is_stale =
+      overtaken_by > (detour > PortLength::kMax ? Duration{} : 2 * control_.path().smoothed_round_trip());
+  const bool is_priced =
+      !control_.path().has_samples() || (!timed.is_path_probe && !is_stale && rails_.is_priced(timed.rail));
   const Duration queue = take_sample(timed.rail, {.sent = timed.sent,
                                                   .batch = timed.size,
                                                   .one_way = Tick(ack.arrival_of(timing) - to_ticks(timed.sent)),
@@ -177,7 +178,7 @@ void OutboundSession::on_timing(const Ack& ack, const Ack::Timing& timing, Time 
                                                   .nic_wait = timed.nic_wait,
                                                   .detour = detour + rails_.length({timed.rail, timed.port}),
                                                   .is_priced = is_priced,
-                                                  .since_last_batch = stands_for});
+                                                  .since_last_batch = timed.since_last});
   rails_.on_timing(timed, ack.arrival_of(timing), queue, in_network);
 }
 
@@ -191,7 +192,8 @@ Duration OutboundSession::take_sample(RailIndex rail, DelaySample sample) {
   const Duration mean = rails_.mean_queue(rail, own);
   sample.is_priced = true;
   sample.detour = delay - mean;
-  sample.round_trip += mean - own;
+  // News of the longer rails is older, and a quicker loop would swing.
+  sample.round_trip += mean - own + 2 * std::max(rails_.mean_length() - rails_.length_of(rail), Duration{});
   control_.on_timing(sample);
   return delay;
 }
@@ -378,9 +380,7 @@ void OutboundSession::reschedule() {
   }
 }
 
-Time OutboundSession::bulk_due() const {
-  return std::max(control_.next_batch_at(), probes_.data_due(control_.is_policed()));
-}
+Time OutboundSession::bulk_due() const { return std::max(control_.next_batch_at(), probes_.data_due()); }
 
 Time OutboundSession::urgent_due() const {
   return recovery_.urgent_in_flight() > Bytes() ? probes_.urgent_resend_due() : kNever;
@@ -407,7 +407,9 @@ void OutboundSession::on_can_send() {
     const bool has_much = control_.backlog() >= rails_.largest_packet() * kMinPacketsToProbePaths;
     probe_paths_if_due(rail, has_much && control_.least_probe_gap() < kGapThatStopsPathProbes);
     // The rate may have fallen only for a moment.
-    const Duration time_left = control_.backlog() / std::max(control_.rate(), context_.bursts.best_rate());
+    Duration time_left = control_.backlog() / std::max(control_.rate(), context_.bursts.best_rate());
+    // A detour adds nothing to a full NIC, and its late packets would make a queue where the paths meet.
+    if (control_.rate() >= control_.nic_rate()) time_left = std::min(time_left, PortLength::kMax);
     send_batch({rail, rails_.ports(rail).for_data(time_left)}, *bulk, rails_.batch_on(rail, control_.next_batch()));
   }
   reschedule();

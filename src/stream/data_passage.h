@@ -39,11 +39,14 @@ class DataPassage {
   /// smaller ones arrive, it has done so only until it last lost one as large, since none may have been tried since.
   Duration blocked_for(const LostData& lost) const {
     const Event arrival = last_of(arrivals_, lost.datagram).value_or(Event{.time = Time::min()});
-    // Data that goes in whole lines falls short of the MTU by up to one.
-    const std::optional<Event> loss = last_of(losses_, lost.datagram - std::min<uint32_t>(lost.datagram, kFlaggedLine));
+    // Data that goes in whole lines falls short of the MTU by up to one. Its loss is a try unless its like arrives.
+    std::optional<Event> loss = last_of(losses_, lost.datagram - std::min<uint32_t>(lost.datagram, kFlaggedLine));
+    const Time since = std::max(lost.first_sent, arrival.time);
+    if (loss && last_of(arrivals_, loss->datagram).value_or(arrival).time > since)
+      loss = last_of(losses_, lost.datagram);
     const bool is_untried = loss && !arrivals_.empty() && arrivals_.back().time > loss->time;
     const Duration excused = paused_for() - std::max(lost.paused_by_last, arrival.paused_for);
-    return (is_untried ? loss->time : clock_.awake()) - std::max(lost.first_sent, arrival.time) - excused;
+    return (is_untried ? loss->time : clock_.awake()) - since - excused;
   }
 
  private:

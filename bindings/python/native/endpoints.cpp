@@ -148,6 +148,11 @@ py::class_<Self, Holder<Self>> endpoint_class(py::module_& module, const char* n
           "declare_burst",
           [](Self& self, uint64_t size) { without_gil([&] { self.declare_burst(bytes_argument(size)); }); }, "size"_a,
           "Says that a burst of this many bytes begins. Without this, bursts are learned.")
+      .def(
+          "set_computing",
+          [](Self& self, bool is_computing) { without_gil([&] { self.set_computing(is_computing); }); },
+          "is_computing"_a.noconvert(),
+          "Say True each time that you hand over data and go on computing, and False when you begin to wait for it.")
       .def("statistics",
            [](Self& self) { return to_python(without_gil([&] { return to_record(self.statistics()); })); })
       .def(

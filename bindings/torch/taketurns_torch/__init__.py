@@ -9,7 +9,7 @@ from typing import Any
 
 from .options import Options
 
-__all__ = ["Options", "declare_burst", "events", "prometheus", "register", "statistics"]
+__all__ = ["Options", "declare_burst", "events", "prometheus", "register", "set_computing", "statistics"]
 
 NAME = "taketurns"
 
@@ -25,6 +25,11 @@ def register() -> None:
 def declare_burst(size: int, group: Any = None) -> None:
     """Says that a burst begins, in which this rank will send `size` bytes. Without this, bursts are learned."""
     _endpoint(group).declare_burst(size)
+
+
+def set_computing(is_computing: bool, group: Any = None) -> None:
+    """Say True with each call that you overlap with computing, and False before you wait. backward() does so itself."""
+    _endpoint(group).set_computing(is_computing)
 
 
 def statistics(group: Any = None) -> dict[str, Any]:

@@ -36,6 +36,18 @@ TEST_F(DataPassageTest, DoesNotCountWhileOnlySmallerDatagramsAreTried) {
   EXPECT_EQ(passage.blocked_for(lost), 2100ms);
 }
 
+TEST_F(DataPassageTest, TakesTheLossOfWholeLinesForATryOnlyIfNoneArrive) {
+  for (const uint32_t arriving : {40, 990}) {
+    lost.first_sent = clock.awake();
+    passage.on_loss(1000);
+    wait(2s);
+    passage.on_loss(990);
+    wait(1ms);
+    passage.on_arrival(arriving);
+    EXPECT_EQ(passage.blocked_for(lost), arriving == 40 ? 2s : 0s);
+  }
+}
+
 TEST_F(DataPassageTest, AddsUpTheTimeBetweenPauses) {
   for (int grant = 1; grant <= 3; ++grant) {
     wait(1s);

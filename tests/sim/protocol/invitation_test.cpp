@@ -16,7 +16,8 @@ class BehindAFirewall : public testing::TestWithParam<bool>, protected TwoMachin
       const auto pair =
           is_outgoing ? std::pair(packet.from_port, packet.to_port) : std::pair(packet.to_port, packet.from_port);
       if (is_outgoing) opened.insert(pair);
-      return opened.contains(pair) && !(listening_pair_is_dead && pair.first == pair.second);
+      const bool is_dead = listening_pair_is_dead || (is_outgoing && its_way_out_is_dead);
+      return opened.contains(pair) && !(is_dead && pair.first == pair.second);
     };
     if (!GetParam()) return;
     a.open_sink({}, "back");
@@ -39,6 +40,7 @@ class BehindAFirewall : public testing::TestWithParam<bool>, protected TwoMachin
 
   std::set<std::pair<uint16_t, uint16_t>> opened;
   bool listening_pair_is_dead = false;
+  bool its_way_out_is_dead = false;
   Sink& sink = b.open_sink();
   SendStream& sender = a.open_sender(b);
 };
@@ -59,6 +61,14 @@ TEST_P(BehindAFirewall, IsReachedAfterThatPathHasDied) {
 TEST_P(BehindAFirewall, IsReachedIfThatPathNeverWorked) {
   listening_pair_is_dead = true;
   EXPECT_LT(pass_a_message(), 2s);
+}
+
+// The receiver lacks nothing, so its application sees no reason to invite.
+TEST_P(BehindAFirewall, GetsItsAcksOutAfterOnlyTheirPathHasDied) {
+  pass_a_message();
+  its_way_out_is_dead = true;
+  sender.send({messages[2]});
+  EXPECT_LT(bed.run_until([&] { return sender.acknowledged().messages == 2; }), 2s);
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutAFlowBack, BehindAFirewall, testing::Bool());

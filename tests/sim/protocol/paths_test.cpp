@@ -75,13 +75,21 @@ TEST_P(Paths, ThatWereAlikeAreAllUsedAgainOnceOthersComeToThem) {
     rig.deliver(first, megabytes);
     return ports.size();
   };
+  std::set<size_t> busy_spines;
   rig.filter = [&](const sim::Datagram& packet) {
     if (packet.from == 0 && packet.bytes.size() > 1000) ports.insert(packet.from_port);
+    if (packet.from != 0 && packet.bytes.size() > 1000) busy_spines.insert(rig.spine_of(packet));
     return true;
   };
   rig.deliver(first, 40);
   EXPECT_LE(ports_of_a_burst(5), 3U);
-  for (int other = 0; other < 4; ++other) SpineRig::queue(rig.connect_new_pair(1), 100);
+  // Each spine gets one neighbour, since a flow rightly keeps to the few ports of an emptier one.
+  while (busy_spines.size() < 4) {
+    const size_t before = busy_spines.size();
+    const SpineRig::Link other = rig.connect_new_pair(1);
+    rig.deliver(other, 1, 2000);
+    if (busy_spines.size() > before) SpineRig::queue(other, 100);
+  }
   rig.deliver(first, 5);
   EXPECT_GE(ports_of_a_burst(20), 8U);
 }
@@ -244,8 +252,8 @@ TEST(Ports, FewAreReplacedAtEachProbeAfterALongCut) {
   for (const int dead : {1, 2, 4, 6, 12}) EXPECT_LE(stall_after_a_long_cut(dead), 50ms * (dead + 1)) << dead;
 }
 
-TEST(Ports, OpenBugTwoTakeLongToPassSixDeadPaths) {
-  const Duration stall = stall_after_a_long_cut(6);
+TEST(Ports, OpenBugTwoTakeLongToPassTwelveDeadPaths) {
+  const Duration stall = stall_after_a_long_cut(12);
   expect_known_fault(stall > 250ms, "data moves after " + to_string(stall));
 }
 

@@ -46,7 +46,7 @@ TEST_F(SharedDatagrams, AreFullWhateverTheMessagesSizes) {
 
 // Scratch space holds the plaintext of what the same endpoint has received.
 TEST_F(SharedDatagrams, ArePaddedWithZerosAlone) {
-  deliver(sizes_up_to(40, 5000));
+  deliver(sizes_up_to(40, 10'000));
   int padded = 0;
   for (ByteSpan rest : datagrams) {
     while (!rest.empty() && rest[0] != std::byte{kind::kPadding}) rest = rest.subspan(first_packet(rest).size());
@@ -54,7 +54,7 @@ TEST_F(SharedDatagrams, ArePaddedWithZerosAlone) {
     EXPECT_LE(rest.size(), kDataOverhead);
     EXPECT_EQ(std::ranges::count(rest, std::byte{}), rest.size());
   }
-  EXPECT_GT(padded, 50);
+  EXPECT_GT(padded, 80);
 }
 
 TEST_F(SharedDatagrams, AreMadeUpForWhenLost) {

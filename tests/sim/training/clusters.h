@@ -18,9 +18,14 @@ inline Job job(std::initializer_list<std::pair<double, double>> buckets, int ran
   return data_parallel(all, ranks);
 }
 
+inline Job without_hints(Job job) {
+  for (Program& program : job.ranks) std::erase_if(program, [](Step& step) { return holds_alternative<Hint>(step); });
+  return job;
+}
+
 inline Job through_nccl(Job job) {
   job.max_queued = megabytes(1);
-  return job;
+  return without_hints(job);
 }
 
 inline std::map<std::string, Cluster> clusters() {
@@ -30,8 +35,14 @@ inline std::map<std::string, Cluster> clusters() {
   const Model small{.forward = 8ms, .size = megabytes(0.75)};
   const Model large{.layers = 6, .forward = 30ms, .size = megabytes(4), .optimizer = 80ms};
   const Model wide{.layers = 6, .forward = 20ms, .size = megabytes(1.6), .ranks = 4, .optimizer = 10ms};
+  const Job ddp = job({{134, 1.24}, {187, 8.68}});
+  std::vector<Bucket> layers(8, {27ms, megabytes(1.24)});
+  layers[0].compute = 134ms;
   return {
       {"example", {std::vector(4, example), gbit(3)}},
+      {"ddp", {.jobs = std::vector(4, ddp), .link = gbit(1), .jitter = {0, 0.015}}},
+      {"buckets", {.jobs = std::vector(4, data_parallel(layers)), .link = gbit(1), .jitter = {0, 0.015}}},
+      {"ddp-no-hints", {.jobs = std::vector(4, without_hints(ddp)), .link = gbit(1), .jitter = {0, 0.015}}},
       {"long-bursts",
        {.jobs = std::vector(4, job({{430, 2.8}, {400, 27.5}})), .link = gbit(1), .jitter = {.step = 0.005}}},
       {"longer-bursts", {.jobs = std::vector(3, job({{2000, 20}})), .link = gbit(0.2), .jitter = {.step = 0.005}}},

@@ -23,9 +23,15 @@ struct Collective {
   int passes;  ///< Around the ring: two for an all-reduce, and one for an all-gather or a reduce-scatter.
 };
 
+/// Transport::set_computing(). The styles say it where the PyTorch backend does, and a Wait says false.
+struct Hint {
+  bool is_computing = true;
+};
+
 /// Blocks until all collectives have finished, except for the newest `pending`.
 struct Wait {
   size_t pending = 0;
+  bool is_said = true;  ///< A wait on a lock is not.
 };
 
 enum class Neighbour : uint8_t { next, previous };
@@ -41,7 +47,7 @@ struct Receive {
   Neighbour from;
 };
 
-using Step = std::variant<Compute, Beat, Collective, Wait, Send, Receive>;
+using Step = std::variant<Compute, Beat, Collective, Hint, Wait, Send, Receive>;
 /// One iteration of one rank.
 using Program = std::vector<Step>;
 
@@ -65,7 +71,7 @@ struct Bucket {
 inline Job data_parallel(const std::vector<Bucket>& buckets, int ranks = 2) {
   Program program;
   for (const Bucket& bucket : buckets)
-    program.insert(program.end(), {Compute{bucket.compute}, all_reduce(bucket.size)});
+    program.insert(program.end(), {Compute{bucket.compute}, Hint{}, all_reduce(bucket.size)});
   program.emplace_back(Wait{});
   return {std::vector(ranks, program)};
 }
@@ -106,6 +112,7 @@ inline Job prefetching(const Model& model) {
     program.insert(program.end(), {Wait{}, all_gather(model.size), Compute{model.forward}});
   for (int layer = 0; layer < model.layers; ++layer) {
     program.emplace_back(Wait{layer == 0 ? 0U : 1U});
+    if (layer == 0) program.emplace_back(Hint{});
     if (layer + 1 < model.layers) program.emplace_back(all_gather(model.size));
     program.insert(program.end(), {Compute{2 * model.forward}, reduce_scatter(model.size)});
   }

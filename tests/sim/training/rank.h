@@ -22,7 +22,7 @@ struct Iteration {
   Duration first_wait{};  ///< The part of that up to the end of its first Wait.
 };
 
-/// Runs a program again and again, and tells the transport no more about it than a Group would.
+/// Runs a program again and again, and tells the transport no more about it than the PyTorch backend would.
 class Rank {
  public:
   struct Setup {
@@ -114,7 +114,13 @@ class Rank {
     return true;
   }
 
+  bool run(const Hint& step) {
+    transport_.set_computing(step.is_computing);
+    return true;
+  }
+
   bool run(const Wait& step) {
+    if (step.is_said) transport_.set_computing(false);
     if (collectives_.size() > step.pending) return false;
     if (!first_wait_) first_wait_ = transport_.now() - began_ - computed_;
     return true;

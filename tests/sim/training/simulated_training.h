@@ -1,4 +1,4 @@
-// Training jobs in virtual time, which tell the transport nothing: neither their bursts nor the NIC's rate.
+// Training jobs in virtual time, which tell the transport neither the size of their bursts nor the NIC's rate.
 #pragma once
 
 #include <deque>

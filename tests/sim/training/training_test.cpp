@@ -29,6 +29,7 @@ std::vector<Style> styles() {
   const Model wide{.layers = 4, .forward = 20ms, .size = megabytes(0.6), .ranks = 4};
   return {
       {"TwoBuckets", std::vector(4, job({{80, 0.5}, {100, 2.5}})), gbit(0.5), 0.5, 25, 10},
+      {"TwoBucketsWithoutHints", std::vector(4, without_hints(job({{80, 0.5}, {100, 2.5}}))), gbit(0.5), 0.5, 25, 10},
       {"RingsOfFour", std::vector(3, job({{70, 0.5}, {90, 2}}, 4)), gbit(0.5), 0.5, 25, 10},
       {"BlockingCallForEachLayer", std::vector(4, layer_by_layer({.forward = 8ms, .size = megabytes(0.375)})),
        gbit(0.5), 0.5, 25, 10},

@@ -140,6 +140,19 @@ TEST_F(CStreams, EveryStatisticCanBeFoundByName) {
   }
 }
 
+TEST_F(CStreams, ABurstBeginsWhereTheProgramSaysThatItComputes) {
+  open();
+  for (const char* bucket : {"hello", "again", "hi"}) {
+    ASSERT_OK(taketurns_endpoint_set_computing(here_, true));
+    deliver(bucket);
+    ASSERT_OK(taketurns_endpoint_set_computing(here_, bucket[0] == 'h'));
+  }
+  OwnedStatistics statistics;
+  ASSERT_OK(taketurns_endpoint_statistics(here_, &statistics));
+  EXPECT_EQ(taketurns_statistics_find(statistics, "bursts.expected_bytes")->number, 10);
+  EXPECT_THAT(taketurns_group_endpoint_set_computing(nullptr, true), FailsWith(TAKETURNS_INVALID_ARGUMENT, "endpoint"));
+}
+
 TEST_F(CStreams, CarryMessagesAndAnExplicitEnd) {
   open();
   deliver("first");

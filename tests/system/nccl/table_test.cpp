@@ -182,8 +182,9 @@ TEST_P(Table, LeavesNothingBehindWhenLoadedAndUnloadedAgainAndAgain) {
 
 using Plugin = PluginTest;
 
-TEST_F(Plugin, ExportsOnlyItsTables) {
-  EXPECT_EQ(output_of("nm -Dj --defined-only '" NCCL_PLUGIN "'"), "ncclNetPlugin_v11\nncclNetPlugin_v8\n");
+TEST_F(Plugin, ExportsOnlyItsTablesAndTheCallForHints) {
+  EXPECT_EQ(output_of("nm -Dj --defined-only '" NCCL_PLUGIN "'"),
+            "ncclNetPlugin_v11\nncclNetPlugin_v8\ntaketurns_nccl_set_computing\n");
 }
 
 TEST_F(Plugin, FinalizingDropsAConnectionThatWasStillConnecting) {
@@ -275,6 +276,28 @@ TEST_F(Plugin, AllChannelsAndCommunicatorsAreOneBurst) {
     }
   }
   EXPECT_THAT(Net::log(), HasSubstr("expected 900KB in each"));
+}
+
+// By its pauses alone, each bucket would be a burst.
+TEST_F(Plugin, HintsSayWhereABurstBegins) {
+  const std::unique_ptr<void, int (*)(void*)> library(dlopen(NCCL_PLUGIN, RTLD_NOW), dlclose);
+  const auto say = reinterpret_cast<void (*)(void*)>(dlsym(library.get(), "taketurns_nccl_set_computing"));
+  void* const computing = library.get();
+  say(computing);  // There is no endpoint yet.
+  {
+    const Net net(NCCL_PLUGIN);
+    Channels channels;
+    add_link(net, channels, {.checked_bytes = 64});
+    for (int iteration = 0; iteration < 4; ++iteration) {
+      for (int bucket = 0; bucket < 3; ++bucket) {
+        say(computing);
+        carry(channels, std::vector<Channel::Slice>(1, {100'000}));
+        std::this_thread::sleep_for(30ms);
+      }
+      say(nullptr);
+    }
+  }
+  EXPECT_THAT(Net::log(), HasSubstr("expected 300KB in each"));
 }
 
 TEST_F(Plugin, StaysOnItsOneCoreAndMovesBesideASpinningCaller) {

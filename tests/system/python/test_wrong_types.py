@@ -38,6 +38,7 @@ def valid_calls(folder):
     waiting = {"timeout": 0, "cancel": taketurns.Cancel()}
     stream = {"name": "other", "durable": False, "seekable": False, "timeout": 1, "resume_from": None}
     either = {"declare_burst": {"size": 1}, "events": {"after": 0}, "prometheus": {"labels": {}}}
+    either["set_computing"] = {"is_computing": True}
     data = {"data": bytearray(4), "wait": False}
     reducing = {"reduction": "sum", "dtype": "int8"}
     to_many = {"input": bytes(4), "outputs": [bytearray(4)], "wait": False}

@@ -1,2 +1,1 @@
 taketurns_test(control taketurns_sim taketurns_audit)
-set_target_properties(control_test PROPERTIES UNITY_BUILD OFF)

@@ -23,7 +23,7 @@ void carry(BurstTracker& tracker, Time& now, Bytes size, Rate path) {
 
 TEST(BurstTracker, TakesASuggestionOnlyAfterAPauseAndNeverOverADeclaration) {
   constexpr Bytes kSize{1'000'000};
-  BurstTracker tracker({.nic_rate = kGigabit});
+  BurstTracker tracker;
   Time now;
   for (int message = 0; message < 2; ++message) tracker.suggest(kSize, now);
   EXPECT_EQ(tracker.progress().value().size, kSize * 2);
@@ -38,7 +38,7 @@ TEST(BurstTracker, TakesASuggestionOnlyAfterAPauseAndNeverOverADeclaration) {
 }
 
 TEST(BurstTracker, FollowsADeclaredBurstButNotThroughAnOutage) {
-  BurstTracker tracker({.nic_rate = kGigabit});
+  BurstTracker tracker;
   BurstPart part;
   const Time start;
   tracker.declare(Bytes(1000), start);
@@ -54,7 +54,7 @@ TEST(BurstTracker, FollowsADeclaredBurstButNotThroughAnOutage) {
 }
 
 TEST(BurstTracker, CountsDiscardedBytesNeitherAsProgressNorTowardTheRate) {
-  BurstTracker tracker(Settings{});
+  BurstTracker tracker;
   BurstPart part;
   Time now;
   carry(tracker, now, Bytes(200'000'000), kGigabit);
@@ -72,7 +72,7 @@ TEST(BurstTracker, CountsDiscardedBytesNeitherAsProgressNorTowardTheRate) {
 }
 
 TEST(BurstTracker, CountsStallsAsTimeLostButNotTheApplicationsPauses) {
-  BurstTracker tracker({.nic_rate = kGigabit});
+  BurstTracker tracker;
   BurstPart part;
   Time now;
   tracker.declare(Bytes(25'001'000), now);
@@ -86,8 +86,8 @@ TEST(BurstTracker, CountsStallsAsTimeLostButNotTheApplicationsPauses) {
   EXPECT_NEAR(to_seconds(tracker.statistics().last_time_lost), 3, 0.012);
 }
 
-TEST(BurstTracker, FollowsEachFlowOfABurstAndTheSlowestOfThem) {
-  BurstTracker tracker({.nic_rate = kGigabit});
+TEST(BurstTracker, FollowsEachFlowOfABurst) {
+  BurstTracker tracker;
   BurstPart fast;
   BurstPart slow;
   const Time now;
@@ -100,11 +100,8 @@ TEST(BurstTracker, FollowsEachFlowOfABurstAndTheSlowestOfThem) {
   EXPECT_EQ(tracker.progress(slow)->size, Bytes(1000));
   EXPECT_EQ(tracker.progress(slow)->fraction(), 0.1);
   EXPECT_EQ(tracker.progress(fast)->fraction(), 0.5);
-  EXPECT_EQ(tracker.progress(fast)->slowest, 0.1);
 
   tracker.on_acknowledged(slow, Bytes(900), now);
-  EXPECT_EQ(tracker.progress(fast)->slowest, 0.5);
-
   tracker.on_acknowledged(fast, Bytes(1500), now);
   tracker.declare(Bytes(2000), now);
   tracker.on_queued(slow, Bytes(2000), now);
@@ -114,7 +111,7 @@ TEST(BurstTracker, FollowsEachFlowOfABurstAndTheSlowestOfThem) {
 
 TEST(BurstTracker, CountsQueuedBytesTowardTheSizeUntilTheBurstHasOutgrownIt) {
   for (const bool declares : {false, true}) {
-    BurstTracker tracker({.nic_rate = kGigabit});
+    BurstTracker tracker;
     BurstPart part;
     Time now;
     for (int burst = 0; burst < 5; ++burst) carry(tracker, now += 100ms, Bytes(1'000'000), kGigabit);
@@ -130,34 +127,15 @@ TEST(BurstTracker, CountsQueuedBytesTowardTheSizeUntilTheBurstHasOutgrownIt) {
 }
 
 TEST(BurstTracker, KnowsNothingOfAFlowThatHasStoppedPausing) {
-  BurstTracker tracker({.nic_rate = kGigabit});
+  BurstTracker tracker;
   Time now;
   for (int burst = 0; burst < 5; ++burst) carry(tracker, now += 100ms, Bytes(1'000'000), kGigabit);
   for (int piece = 0; piece < 30; ++piece) carry(tracker, now, Bytes(100'000), kGigabit);
   EXPECT_FALSE(tracker.progress());
 }
 
-TEST(BurstTracker, DoesNotYieldForAPeerThatHasNothingLeftToSend) {
-  BurstTracker own({.nic_rate = kGigabit});
-  BurstTracker peer({.nic_rate = kGigabit});
-  BurstPart own_part;
-  BurstPart peer_part;
-  const Time now;
-  for (BurstTracker* tracker : {&own, &peer}) tracker->declare(Bytes(2000), now);
-  own.on_queued(own_part, Bytes(2000), now);
-  own.on_acknowledged(own_part, Bytes(1500), now);
-  peer.on_queued(peer_part, Bytes(1000), now);
-  own.on_report(&peer, peer.progress_report(now).value(), now);
-  EXPECT_EQ(own.progress()->slowest, 0);
-
-  peer.on_acknowledged(peer_part, Bytes(1000), now + 1ms);
-  own.on_report(&peer, peer.progress_report(now + 1ms).value(), now + 1ms);
-  EXPECT_EQ(own.progress()->slowest, 0.75);
-  EXPECT_FALSE(peer.progress_report(now + 1s));
-}
-
 TEST(BurstTracker, ReportsTheTimeLost) {
-  BurstTracker tracker({.nic_rate = kGigabit});
+  BurstTracker tracker;
   Time now;
   for (const Rate rate : {kGigabit, kGigabit / 2}) {
     tracker.declare(Bytes(12'500'000), now += 1s);
@@ -169,7 +147,7 @@ TEST(BurstTracker, ReportsTheTimeLost) {
 
 TEST(BestRate, IsThePathsRate) {
   for (const Rate path : {kGigabit / 5, kGigabit * 40}) {
-    BurstTracker tracker(Settings{});
+    BurstTracker tracker;
     Time now;
     carry(tracker, now, Bytes(200'000'000), path);
     EXPECT_NEAR(tracker.best_rate() / path, 1, 0.01);
@@ -177,7 +155,7 @@ TEST(BestRate, IsThePathsRate) {
 }
 
 TEST(BestRate, IsNotLoweredBySmallMessagesOrOneBadBurst) {
-  BurstTracker tracker(Settings{});
+  BurstTracker tracker;
   Time now;
   carry(tracker, now, Bytes(200'000'000), kGigabit);
   for (int i = 0; i < 100'000; ++i) carry(tracker, now, Bytes(100), kGigabit / 1000);

@@ -15,7 +15,8 @@ class Ring8 : public testing::Test {
       now_ += 1ms;
       for (size_t rank = 0; rank < own_.size(); ++rank) {
         const size_t next = (rank + 1) % own_.size();
-        workers_[rank].on_report(&workers_[next], workers_[next].make_report(own_[next], now_), now_);
+        workers_[rank].on_report(&workers_[next], workers_[next].make_report(own_[next], false, now_), own_[rank],
+                                 now_);
       }
     }
   }
@@ -40,6 +41,15 @@ TEST_F(Ring8, OldNewsDoesNotCircle) {
   own_[5] = 0.8;
   exchange(4);
   for (size_t rank = 0; rank < own_.size(); ++rank) EXPECT_EQ(slowest(rank), 0.8) << rank;
+}
+
+TEST_F(Ring8, TheAgeOfNewsIsNoLead) {
+  std::ranges::fill(own_, 0);
+  for (int round = 0; round < 40; ++round) {
+    for (double& own : own_) own += 0.02;
+    exchange(1);
+  }
+  for (size_t rank = 0; rank < own_.size(); ++rank) EXPECT_NEAR(slowest(rank), own_[rank], 0.005) << rank;
 }
 
 TEST_F(Ring8, NewsLapsesInSilence) {

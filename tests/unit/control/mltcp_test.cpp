@@ -15,11 +15,17 @@ class MltcpWindow : public testing::Test {
 
   double packets() { return reno_.allowance(now_).window / kPacket; }
 
+  void tell(Fate fate, Time sent) {
+    flow_.now = now_;
+    const Outcome packet{fate, kPacket, sent};
+    reno_.on_ack({flow_, {}, {&packet, 1}});
+  }
+
   /// Returns by how many packets the window grew.
   double round_trip() {
     const double before = packets();
     now_ += 10ms;
-    for (int i = 0; i < std::lround(before); ++i) reno_.on_received(kPacket, now_ - 1ms, now_);
+    for (int i = 0; i < std::lround(before); ++i) tell(Fate::delivered, now_ - 1ms);
     return packets() - before;
   }
 
@@ -27,28 +33,28 @@ class MltcpWindow : public testing::Test {
   static constexpr Bytes kPacket{1500};
   Time now_;
   Params params_;
-  FlowSample flow_{.packet = kPacket, .path = {.smoothed_round_trip = 10ms}, .burst = BurstProgress{Bytes(1000)}};
+  FlowSample flow_{
+      .packet = kPacket, .path = {.smoothed_round_trip = 10ms}, .share = {.burst = BurstProgress{Bytes(1000)}}};
   Mltcp reno_{{.params = params_, .nic_rate = kNic}};
 };
 
 TEST_F(MltcpWindow, DoublesThenHalvesOnceARoundTrip) {
   for (int i = 0; i < 4; ++i) round_trip();
   EXPECT_EQ(packets(), 160);
-  reno_.on_lost(kPacket, now_ - 2ms, now_);
-  reno_.on_lost(kPacket, now_ - 1ms, now_);
+  tell(Fate::lost, now_ - 2ms);
+  tell(Fate::lost, now_ - 1ms);
   EXPECT_EQ(packets(), 80);
-  reno_.on_spurious_loss(now_ - 2ms);
+  tell(Fate::spurious, now_ - 2ms);
   EXPECT_EQ(packets(), 80);
-  reno_.on_spurious_loss(now_ - 1ms);
+  tell(Fate::spurious, now_ - 1ms);
   EXPECT_EQ(packets(), 160);
 }
 
 TEST_F(MltcpWindow, GrowsFasterLateInTheBurst) {
   for (int i = 0; i < 4; ++i) round_trip();
-  reno_.on_lost(kPacket, now_ - 1ms, now_);
+  tell(Fate::lost, now_ - 1ms);
   EXPECT_NEAR(round_trip(), 0.25, 0.01);
-  flow_.burst->delivered = Bytes(800);
-  reno_.on_sample(flow_);
+  flow_.share.burst->delivered = Bytes(800);
   EXPECT_NEAR(round_trip(), 1.65, 0.03);
 }
 

@@ -93,8 +93,17 @@ class Backend final : public c10d::Backend {
     const char* title;  // For the profiler.
   };
 
+  struct Terms {
+    std::chrono::milliseconds timeout = c10d::kUnsetTimeout;
+    bool may_overlap = false;  // Its caller may go on computing. Only some calls of an old PyTorch can deny that.
+  };
+
+  static Terms terms_of(const auto& options) {
+    if constexpr (requires { options.asyncOp; }) return {options.timeout, options.asyncOp};
+    return {options.timeout, true};
+  }
   static SharedGroup::CallOptions call_options(std::chrono::milliseconds timeout);
-  Result start(Label label, Buffers& buffers, std::chrono::milliseconds timeout, const std::vector<Call>& calls);
+  Result start(Label label, Buffers& buffers, Terms terms, const std::vector<Call>& calls);
   /// Waits until this thread may start a collective, and for the earlier ones on these buffers that the group cannot
   /// order before it.
   void await_prerequisites(const Buffers& buffers);

@@ -111,7 +111,7 @@ void check_pairs(const Tensors& outputs, const Tensors& inputs) {
 
 Backend::Result Backend::barrier(const c10d::BarrierOptions& options) {
   Buffers none;
-  return start({OpType::BARRIER, "taketurns:barrier"}, none, options.timeout,
+  return start({OpType::BARRIER, "taketurns:barrier"}, none, terms_of(options),
                {[](Group& group) { return group.barrier(); }});
 }
 
@@ -119,7 +119,7 @@ Backend::Result Backend::broadcast(Tensors& tensors, const c10d::BroadcastOption
   Buffers buffers;
   const int root = root_of(options);
   const Output data = rank_ == root ? buffers.shown(only(tensors)) : buffers.written(only(tensors));
-  return start({OpType::BROADCAST, "taketurns:broadcast"}, buffers, options.timeout,
+  return start({OpType::BROADCAST, "taketurns:broadcast"}, buffers, terms_of(options),
                {[=, type = type_of(tensors[0])](Group& group) { return group.broadcast(data, root, type); }});
 }
 
@@ -138,7 +138,7 @@ Backend::Result Backend::allreduce_coalesced(Tensors& tensors, const c10d::Allre
   // The sum sees only the total size. An empty broadcast makes the ranks compare how they cut it.
   if (tensors.size() > 1)
     calls.emplace_back([=, type = sizes_of(tensors)](Group& group) { return group.broadcast({}, 0, type); });
-  return start({OpType::ALLREDUCE, "taketurns:all_reduce"}, buffers, options.timeout, std::move(calls));
+  return start({OpType::ALLREDUCE, "taketurns:all_reduce"}, buffers, terms_of(options), std::move(calls));
 }
 
 Backend::Result Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& options) {
@@ -148,7 +148,7 @@ Backend::Result Backend::reduce(Tensors& tensors, const c10d::ReduceOptions& opt
   TORCH_CHECK(!by.averaged || (root >= 0 && root < size_), "taketurns: the root is ", root,
               ", but the group's ranks are 0 to ", size_ - 1);
   const Output data = rank_ == root ? buffers.updated(only(tensors)) : buffers.shown(only(tensors));
-  return start({OpType::REDUCE, "taketurns:reduce"}, buffers, options.timeout,
+  return start({OpType::REDUCE, "taketurns:reduce"}, buffers, terms_of(options),
                reducing(by, [=](Group& group) { return group.reduce(data, by.type, by.reduction, root); }));
 }
 
@@ -157,7 +157,7 @@ Backend::Result Backend::allgather(TensorLists& outputs, Tensors& inputs, const 
   Buffers buffers;
   const std::vector<Output> blocks = buffers.written(outputs[0]);
   const Input input = buffers.read(inputs[0]);
-  return start({OpType::ALLGATHER, "taketurns:all_gather"}, buffers, options.timeout,
+  return start({OpType::ALLGATHER, "taketurns:all_gather"}, buffers, terms_of(options),
                {[=, type = type_of(inputs[0])](Group& group) { return group.all_gather(input, blocks, type); }});
 }
 
@@ -175,7 +175,7 @@ Backend::Result Backend::allgather_coalesced(TensorLists& outputs, Tensors& inpu
       return group.all_gather(input, blocks, type);
     });
   }
-  return start({OpType::ALLGATHER_COALESCED, "taketurns:all_gather"}, buffers, options.timeout, std::move(calls));
+  return start({OpType::ALLGATHER_COALESCED, "taketurns:all_gather"}, buffers, terms_of(options), std::move(calls));
 }
 
 Backend::Result Backend::_allgather_base(at::Tensor& output, at::Tensor& input, const c10d::AllgatherOptions& options) {
@@ -196,7 +196,7 @@ Backend::Result Backend::allgather_into_tensor_coalesced(Tensors& outputs, Tenso
     calls.emplace_back(
         [=, type = type_of(inputs[index])](Group& group) { return group.all_gather(input, blocks, type); });
   }
-  return start({OpType::_ALLGATHER_BASE, "taketurns:all_gather"}, buffers, options.timeout, std::move(calls));
+  return start({OpType::_ALLGATHER_BASE, "taketurns:all_gather"}, buffers, terms_of(options), std::move(calls));
 }
 
 Backend::Result Backend::gather(TensorLists& outputs, Tensors& inputs, const c10d::GatherOptions& options) {
@@ -206,7 +206,7 @@ Backend::Result Backend::gather(TensorLists& outputs, Tensors& inputs, const c10
   Buffers buffers;
   const std::vector<Output> blocks = buffers.written(targets);
   const Input input = buffers.read(inputs[0]);
-  return start({OpType::GATHER, "taketurns:gather"}, buffers, options.timeout,
+  return start({OpType::GATHER, "taketurns:gather"}, buffers, terms_of(options),
                {[=, type = type_of(inputs[0])](Group& group) { return group.gather(input, blocks, root, type); }});
 }
 
@@ -217,7 +217,7 @@ Backend::Result Backend::scatter(Tensors& outputs, TensorLists& inputs, const c1
   Buffers buffers;
   const Output output = buffers.written(outputs[0]);
   const std::vector<Input> blocks = buffers.read(sources);
-  return start({OpType::SCATTER, "taketurns:scatter"}, buffers, options.timeout,
+  return start({OpType::SCATTER, "taketurns:scatter"}, buffers, terms_of(options),
                {[=, type = type_of(outputs[0])](Group& group) { return group.scatter(blocks, output, root, type); }});
 }
 
@@ -231,7 +231,7 @@ Backend::Result Backend::reduce_scatter(Tensors& outputs, TensorLists& inputs,
   TORCH_CHECK(!by.averaged || (std::ssize(blocks) == size_ && blocks[rank_].size() == output.size()),
               "taketurns needs one block for each of ", size_,
               " ranks, and this rank's must be as large as its output");
-  return start({OpType::REDUCE_SCATTER, "taketurns:reduce_scatter"}, buffers, options.timeout,
+  return start({OpType::REDUCE_SCATTER, "taketurns:reduce_scatter"}, buffers, terms_of(options),
                reducing(by, [=](Group& group) { return group.reduce_scatter(blocks, output, by.type, by.reduction); }));
 }
 
@@ -257,7 +257,8 @@ Backend::Result Backend::reduce_scatter_tensor_coalesced(Tensors& outputs, Tenso
     };
     calls = reducing(by, call, std::move(calls));
   }
-  return start({OpType::_REDUCE_SCATTER_BASE, "taketurns:reduce_scatter"}, buffers, options.timeout, std::move(calls));
+  return start({OpType::_REDUCE_SCATTER_BASE, "taketurns:reduce_scatter"}, buffers, terms_of(options),
+               std::move(calls));
 }
 
 Backend::Result Backend::alltoall_base(at::Tensor& output, at::Tensor& input, std::vector<int64_t>& output_rows,
@@ -266,7 +267,7 @@ Backend::Result Backend::alltoall_base(at::Tensor& output, at::Tensor& input, st
   Buffers buffers;
   const std::vector<Output> incoming = split_rows(buffers.written(output), output, output_rows, size_);
   const std::vector<Input> outgoing = split_rows(buffers.read(input), input, input_rows, size_);
-  return start({OpType::ALLTOALL_BASE, "taketurns:all_to_all"}, buffers, options.timeout,
+  return start({OpType::ALLTOALL_BASE, "taketurns:all_to_all"}, buffers, terms_of(options),
                {[=, type = type_of(input)](Group& group) { return group.all_to_all(outgoing, incoming, type); }});
 }
 
@@ -279,7 +280,7 @@ Backend::Result Backend::alltoall(Tensors& outputs, Tensors& inputs, const c10d:
   Buffers buffers;
   const std::vector<Output> incoming = buffers.written(outputs);
   const std::vector<Input> outgoing = buffers.read(inputs);
-  return start({OpType::ALLTOALL, "taketurns:all_to_all"}, buffers, options.timeout,
+  return start({OpType::ALLTOALL, "taketurns:all_to_all"}, buffers, terms_of(options),
                {[=, type = type_of(inputs[0])](Group& group) { return group.all_to_all(outgoing, incoming, type); }});
 }
 
@@ -287,7 +288,7 @@ Backend::Result Backend::send(Tensors& tensors, int destination, int tag) {
   before_a_call(id(), getBackendName(), Envelope(true, destination, tag));
   Buffers buffers;
   const Input data = buffers.shown(only(tensors));
-  return start({OpType::SEND, "taketurns:send"}, buffers, c10d::kUnsetTimeout,
+  return start({OpType::SEND, "taketurns:send"}, buffers, {},
                {[=, type = type_of(tensors[0])](Group& group) { return group.send(data, destination, tag, type); }});
 }
 
@@ -301,7 +302,7 @@ Backend::Result Backend::receive(Tensors& tensors, int source, int tag) {
   Buffers buffers;
   const Output data = buffers.written(only(tensors));
   const OpType type = source == Group::kAnySource ? OpType::RECVANYSOURCE : OpType::RECV;
-  return start({type, "taketurns:recv"}, buffers, c10d::kUnsetTimeout,
+  return start({type, "taketurns:recv"}, buffers, {},
                {[=, type = type_of(tensors[0])](Group& group) { return group.receive(data, source, tag, type); }});
 }
 

@@ -5,6 +5,7 @@
 #include <pybind11/stl.h>
 #include <taketurns_python/daemons.h>
 
+#include "backward.h"
 #include "completer.h"
 #include "hold.h"
 #include "work.h"
@@ -73,6 +74,7 @@ void await_callbacks(Task& task, const pybind11::object& future) {
 /// Python code, and so no signal handler.
 pybind11::object wait_for_future(const pybind11::function& own_wait, const pybind11::object& future,
                                  std::vector<Source> sources) {
+  note_end_of_computing();
   if (sources.size() > 1) await_together(sources);
   if (sources.empty()) sources.emplace_back();  // Any callback may be the one to complete a program's own future.
   for (const Source& source : sources) {

@@ -227,6 +227,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       .def_property_readonly("port", [](const GroupEndpoint& endpoint) { return endpoint.address().port; })
       .def_property_readonly("lanes", &GroupEndpoint::lanes)
       .def("declare_burst", [](const GroupEndpoint& endpoint, int64_t size) { endpoint.declare_burst(Bytes(size)); })
+      .def("set_computing", &GroupEndpoint::set_computing, py::arg("is_computing").noconvert())
       .def("statistics", [](const GroupEndpoint& endpoint) { return ToPython()(to_record(endpoint.statistics())); })
       .def("events",
            [](const GroupEndpoint& endpoint, uint64_t after) {

@@ -111,7 +111,7 @@ Backend::Result Backend::sum_sparse(const at::Tensor& tensor, const c10d::Allred
     return shapes;
   };
   // The callback's collectives come before the empty broadcast, which therefore stands for the whole call.
-  return start({c10d::OpType::_ALLREDUCE_SPARSE, "taketurns:sparse_all_reduce"}, buffers, options.timeout,
+  return start({c10d::OpType::_ALLREDUCE_SPARSE, "taketurns:sparse_all_reduce"}, buffers, terms_of(options),
                {gather, [](Group& group) { return group.broadcast({}, 0); }});
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "backward.h"
 #include "completer.h"
 #include "detours.h"
 #include "hold.h"
@@ -38,6 +39,7 @@ Task::Task(Kind kind, Operations operations, Buffers buffers, std::shared_ptr<Sh
 uint64_t Task::last_number() { return tasks_made; }
 
 bool Task::await_end(Duration limit, Operation::Counted counted) {
+  note_end_of_computing();
   SoleWait sole(operation(), *group_);
   const auto ends_within = [&](Duration slice) {
     if (operation().wait_for(slice, counted)) return true;

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "base/ring.h"
+
+namespace taketurns {
+
+/// Follows when a flow's bytes leave the queue, from its pace and the delays that they met. The rate at which they do
+/// is the flow's share. Times are in seconds since the last restart, sizes in bytes and rates in bytes a second.
+///
+/// It counts the pace, and not what was sent, so a flow keeps its share while its application hesitates.
+class Departures {
+ public:
+  void restart();
+  bool has_started() const { return !paced_.empty(); }
+  /// The flow has had this pace since the last call.
+  void on_pace(double now, double pace);
+  /// These bytes will never leave. A negative size takes that back.
+  void on_lost(double size) { lost_ += size; }
+
+  /// The first batch that is timed. Until the next, the flow is taken to have `share`.
+  void begin(double sent, double queue, double trip, double share, double lag);
+  void add(double sent, double queue, double trip, double gain);
+  double latest() const { return latest_; }
+
+  double share(double lag) const;
+  /// The queue that the next packet will meet, if all flows have changed their pace as this one has.
+  double predicted_queue(double share) const;
+
+ private:
+  /// A time, and the integral of the pace up to it.
+  struct Point {
+    double time = 0;
+    double bytes = 0;
+
+    void follow(const Point& other, double gain) {
+      time += gain * (other.time - time);
+      bytes += gain * (other.bytes - bytes);
+    }
+  };
+
+  Point departure(double sent, double queue, double trip);
+
+  Ring<Point> paced_;  // At each change of the pace.
+  Point departed_;     // The smoothed departures,
+  Point earlier_;      // and those smoothed again. The slope between the two is the share.
+  double latest_ = 0;
+  double lost_ = 0;
+};
+
+}  // namespace taketurns

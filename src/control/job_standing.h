@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "control/burst_tracker.h"
+#include "control/job_progress.h"
+
+namespace taketurns {
+
+/// Where the slowest flow of an endpoint's job stands in the present burst. A job ends with that flow, so one that runs
+/// ahead gains nothing, and only takes a link from another job.
+class JobStanding {
+ public:
+  /// Peers' reports count for at most `lifetime`.
+  JobStanding(const BurstTracker& bursts, Duration lifetime) : bursts_(bursts), peers_(lifetime) {}
+
+  /// The tracker has changed this flow's part.
+  void follow(const BurstPart& part);
+  void on_round_trip(Duration time) { peers_.on_round_trip(time); }
+  void on_report(const void* source, const ProgressReport& report, Time now);
+  /// Returns the report to send with Acks, or nothing if the last burst ended long ago.
+  std::optional<ProgressReport> report(Time now) const;
+
+  /// As Transport::burst_progress() and Transport::set_burst_lead().
+  double own_progress() const;
+  void set_lead(double lead);
+
+  /// The least fraction that a flow of this endpoint, or of a nearby one, has delivered.
+  double slowest(Time now) const;
+
+ private:
+  bool is_current() const { return burst_ == bursts_.begun(); }
+  void catch_up();
+  double position() const;
+
+  const BurstTracker& bursts_;
+  uint64_t burst_ = 0;  // The number of the burst that the rest belongs to.
+  JobProgress peers_;
+  const BurstPart* laggard_ = nullptr;  // The flow that is furthest behind. It is only compared, so it may be gone.
+  double laggard_fraction_ = 1;
+  std::optional<double> lead_;  // As the job has told it, which replaces the reports in Acks.
+};
+
+}  // namespace taketurns

@@ -1,0 +1,156 @@
+#include "control/turn_policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace taketurns {
+namespace {
+
+// A solo time is the time that a burst would take alone. Traffic without bursts has a weight of 1.
+// journal/wide-jobs.md has the trials behind these constants.
+
+// The weight grows as a power of the part that is done plus a start, so that overlapping bursts slide apart. It grows
+// most at first, since all that a burst has at its end is what another's floor must match.
+constexpr double kProgressPower = 3.1;
+constexpr double kProgressStart = 0.3;
+// A flow hears of its progress this many round trips late, so a burst of a few is near its end from the start.
+constexpr double kBlindTrips = 2;
+// Up to this part of a solo time that does not count, or a long follower would press on its leader.
+constexpr double kBriefBlindness = 0.12;
+// Halfway through, the weight is the square of this many seconds over the solo time. Short bursts then pass long ones,
+// which costs those little.
+constexpr double kUsualSolo = 0.075;
+// With less than the first, long bursts would sink into the hosts' noise. The second bounds tiny bursts' queue.
+constexpr double kLeastSizeWeight = 0.38;
+constexpr double kMostSizeWeight = 40;
+// With the factor for its trunks, it is also at most this over the part of its time for which the job sends. So one
+// that never pauses, or cuts its bursts small, cannot always be first, and a crowd cannot lift itself.
+constexpr double kIncome = 1.7;
+// Bytes that can wait while their job computes have this part of their weight, so they keep their order.
+constexpr double kOverlappedPart = 0.1;
+
+// A burst that has waited has up to this much more weight, on which the bound rests. More starves `fair` traffic.
+constexpr double kMostFloor = 4.5;
+// It has half of that once it has lost so many solo times, and next to nothing while it waits for one like itself.
+constexpr double kFloorWait = 1;
+constexpr double kFloorPower = 5;
+// Its logarithm falls by this much along the burst, or a late one would end by starving the short ones.
+constexpr double kFloorSlope = 1;
+// An opening is short, so it may meet a neighbour's weight at its peak. Its floor is this many times as high, and comes
+// so many solo times sooner.
+constexpr double kOpeningFloor = 2;
+constexpr double kOpeningHaste = 0.3;
+
+// A job is as fast as its slowest flow, so the logarithm of a weight falls by this much for a whole burst's lead over
+// that one, and that of the floor by this much more. With less, wide jobs take long to find their turns.
+constexpr double kLeadSlope = 22;
+constexpr double kFloorLeadSlope = 48;
+constexpr double kMostLead = 0.22;
+
+// A flow meets the sum of its trunks' queues. Its weight grows as this power of their number, which is pure gain where
+// only one is busy. Its floor makes up for the rest once it has lost this part of its time.
+constexpr double kPathPower = 0.9;
+constexpr double kBorneLack = 0.7;
+// Its turn does so from this many solo times on, and only toward its end, so that it stays behind those ahead of it.
+constexpr double kBorneLoss = 0.15;
+// Bursts below this many seconds do so less, since a crowd of them would only overflow the buffers.
+constexpr double kShortSolo = 0.06;
+
+// As its first burst begins, a job takes its rate alone for up to this many times the best that it has measured. Once
+// this part is done, its floor has shown it the truth.
+constexpr double kFirstGuess = 4;
+constexpr double kGuessedPart = 0.6;
+// A stated rate of more than this many times the best is a virtual machine's, and says nothing of the link.
+constexpr double kCredibleRate = 8;
+// It stands in until the endpoint has measured a rate.
+constexpr Rate kUnmeasuredRate = Rate::bits_per_second(1e9);
+
+Seconds solo_time(const BurstProgress& burst, const FlowFacts& flow) {
+  if (burst.solo_time > Duration{}) return burst.solo_time;
+  return Seconds(burst.size / std::max(flow.rate, kUnmeasuredRate)) + std::chrono::nanoseconds(1);
+}
+
+double time_lost(const BurstProgress& burst, Seconds solo, const FlowFacts& flow) {
+  return std::max(0.0, (burst.age - flow.round_trip) / (solo + flow.round_trip) - burst.fraction());
+}
+
+/// Where one flow stands in a burst.
+struct Position {
+  Position(const BurstProgress& burst, const FlowFacts& flow, double slowest, double rate_over_best)
+      : solo(solo_time(burst, flow)),
+        trip(flow.round_trip / solo),
+        own(burst.fraction()),
+        done(std::min(slowest, own)),
+        lead(std::min(own - done, kMostLead)),
+        lost(time_lost(burst, solo / rate_over_best, flow)) {}
+
+  Seconds solo;
+  double trip;  // In solo times.
+  double own;   // The part of its bytes that it has delivered,
+  double done;  // and the same for its job's slowest flow.
+  double lead;
+  double lost;  // In solo times.
+};
+
+// `rest` is the factor that would make up for a queue on every trunk.
+double for_trunks(double lack, double rest) { return std::clamp(lack * lack, 1.0, rest); }
+
+double turn_weight(const Position& at, double most_by_size, double rest) {
+  const double by_size = std::clamp(std::pow(kUsualSolo / at.solo.count(), 2), kLeastSizeWeight, kMostSizeWeight);
+  const double sent = 1 - (1 - at.done) / (1 + std::max(0.0, kBlindTrips * at.trip - kBriefBlindness));
+  return std::min(by_size, std::max(most_by_size, kLeastSizeWeight)) *
+         std::pow((sent + kProgressStart) / (0.5 + kProgressStart), kProgressPower) *
+         std::pow(for_trunks(at.lost / kBorneLoss, rest), at.done);
+}
+
+double floor_weight(const Position& at, double rest) {
+  const double late = std::pow(at.lost / kFloorWait, kFloorPower);
+  return kMostFloor * late / (1 + late) * std::exp(-kFloorSlope * (at.done - 0.5) - kFloorLeadSlope * at.lead) *
+         for_trunks(at.lost / (kBorneLack * (at.own + 0.25)), rest);
+}
+
+}  // namespace
+
+// A job that is born beside others has measured only its share, so its floor would come too late. In an overload it
+// would then never measure more. A burst that loses little shows that it has had the link.
+double TurnPolicy::rate_over_best(const Share& share, const FlowFacts& flow) {
+  const BurstProgress& burst = *share.burst;
+  const Seconds solo = solo_time(burst, flow);
+  if (std::exchange(burst_number_, share.burst_number) != share.burst_number) last_lost_ = lost_;
+  lost_ = time_lost(burst, solo, flow);
+  const double stated = std::max(1.0, flow.stated * solo / std::max(burst.size, Bytes(1)) / share.busy_flows);
+  if (share.burst_number > 1) return stated > kCredibleRate ? 1 : std::clamp(last_lost_ * last_lost_, 1.0, stated);
+  const double guess = std::pow(kFirstGuess, std::max(0.0, 1 - burst.fraction() / kGuessedPart));
+  return flow.stated > Rate() ? std::min(guess, stated) : guess;
+}
+
+Share TurnPolicy::share_of(const Params& params, const BurstPart& part, const FlowFacts& flow) {
+  const double path = std::pow(flow.trunks, kPathPower);
+  Share share{.part = bursts_.bid_part() * part.split.part * part.split.bid * path,
+              .burst = bursts_.progress(part),
+              .burst_number = bursts_.begun(),
+              .trunks = flow.trunks,
+              .busy_flows = bursts_.busy_flows()};
+  if (is_flat_ || !share.burst) return share;
+  const double guess = rate_over_best(share, flow);
+  const Position at(*share.burst, flow, job_.slowest(flow.now), guess);
+  const double rest = std::max(
+      1.0, std::pow(flow.trunks, params.steepness) / path * std::min(1.0, std::pow(at.solo.count() / kShortSolo, 2)));
+  // In its first burst, a job has not yet shown that it pauses.
+  const double alone = share.burst_number > 1 ? bursts_.duty() + 1e-9 : 1;
+  const double duty = alone * (1 + last_lost_) / (1 + alone * last_lost_);
+  // Between racks nearly every path has two trunks, so only further ones count.
+  const double turn = turn_weight(at, kIncome / (duty * std::pow(std::max(1, flow.trunks - 1), kPathPower)), rest);
+  const double weight = share.burst->overlapped ? kOverlappedPart * turn : turn + floor_weight(at, rest);
+  share.urgency = std::log(weight) - kLeadSlope * at.lead;
+  // An opening has only a floor. With a short burst's turn too, each step of a follower would pass the leader.
+  if (const auto opening = bursts_.opening()) {
+    Position early(*opening, flow, 1, guess);
+    early.lost += kOpeningHaste;
+    share.urgency = std::max(share.urgency, std::log(kOpeningFloor * floor_weight(early, rest)));
+  }
+  return share;
+}
+
+}  // namespace taketurns

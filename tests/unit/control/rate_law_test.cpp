@@ -1,0 +1,187 @@
+// The law's loop on a fluid link, where shares can be read off exactly.
+#include "control/rate_law.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <deque>
+#include <random>
+
+#include "base/nic_rate.h"
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Flows that always have data, and send single packets through one queue.
+class SharedQueue {
+ public:
+  static constexpr Bytes kFullPacket{1500};
+
+  struct Sender {
+    double weight = 1;
+    Rate nic = Rate::bits_per_second(10e9);
+    Duration round_trip = 200us;
+    Duration bunching{};  ///< Its receiver holds every other packet for this long.
+    bool own_class = false;
+  };
+
+  SharedQueue(Rate rate, std::initializer_list<Sender> senders, Duration noise = {}) : rate_(rate), noise_(noise) {
+    for (const Sender& sender : senders) add(sender);
+  }
+
+  void set_rate(Rate rate) { rate_ = rate; }
+  void add(const Sender& sender) {
+    flows_.emplace_back(
+        sender,
+        FlowSetup{.params = params_, .policy = Policy::fair, .nic_rate = sender.nic, .own_class = sender.own_class});
+  }
+
+  /// Returns each flow's part of the link's rate. While the link `is_cut`, it loses everything.
+  std::vector<double> run(Duration time, bool is_cut = false) {
+    std::vector<double> parts(flows_.size());
+    for (const Time end = now_ + time; now_ < end; now_ += 2us) {
+      for (size_t index = 0; index < flows_.size(); ++index) {
+        send(flows_[index], is_cut);
+        if (!is_cut) parts[index] += take_acks(flows_[index]) / (rate_ * time);
+      }
+    }
+    return parts;
+  }
+
+ private:
+  struct Packet {
+    PathEstimate timing;
+    Time acked;
+    Fate fate = Fate::delivered;
+  };
+
+  struct Flow {
+    Flow(const Sender& own, const FlowSetup& setup) : sender(own), law(setup) {}
+
+    Sender sender;
+    RateLaw law;
+    std::deque<Packet> in_flight;
+    std::optional<Time> last_sent;
+    Time last_acked;
+    double credit = 0;
+    int sent = 0;
+  };
+
+  FlowSample sample_of(const Flow& flow) const {
+    const Duration trip = flow.sender.round_trip;
+    return {
+        .now = now_,
+        .packet = kFullPacket,
+        .backlog = Bytes(1'000'000'000),
+        .path = {.has_samples = true, .smoothed_round_trip = trip, .min_round_trip = trip, .least_round_trip = trip},
+        .share = {.urgency = std::log(flow.sender.weight)}};
+  }
+
+  void send(Flow& flow, bool is_cut) {
+    if (!flow.last_sent) flow.law.on_resume(sample_of(flow), kForever);
+    const Allowance allowance = flow.law.allowance(now_);
+    flow.credit = std::min(flow.credit + allowance.rate.bytes_per_second() * 2e-6 / 1500, 2.0);
+    const bool has_room = kFullPacket * flow.in_flight.size() < allowance.window;
+    if (flow.last_sent && (flow.credit < 1 || !has_room)) return;
+    flow.credit -= 1;
+    const Time leaves = std::max(now_, free_at_);
+    if (!is_cut) free_at_ = leaves + kFullPacket / rate_;
+    const Time acked =
+        std::max(flow.last_acked, leaves + flow.sender.round_trip + flow.sent++ % 2 * flow.sender.bunching +
+                                      from_seconds(to_seconds(noise_) * std::exponential_distribution()(random_)));
+    PathEstimate timing = sample_of(flow).path;
+    timing.sent = now_;
+    timing.since_last_batch = now_ - std::exchange(flow.last_sent, now_).value_or(now_);
+    timing.batch = kFullPacket;
+    timing.round_trip = acked - now_;
+    timing.queueing = timing.round_trip - flow.sender.round_trip;
+    timing.arrival_gap = acked - std::exchange(flow.last_acked, acked);
+    flow.in_flight.push_back({timing, acked, is_cut ? Fate::lost : Fate::delivered});
+  }
+
+  Bytes take_acks(Flow& flow) {
+    Bytes delivered;
+    for (; !flow.in_flight.empty() && flow.in_flight.front().acked <= now_; flow.in_flight.pop_front()) {
+      const Packet& packet = flow.in_flight.front();
+      const size_t has_arrived = packet.fate == Fate::delivered ? 1 : 0;
+      const Outcome outcome{packet.fate, kFullPacket, packet.timing.sent};
+      flow.law.on_ack({sample_of(flow), {&packet.timing, has_arrived}, {&outcome, 1}});
+      delivered += kFullPacket * has_arrived;
+    }
+    return delivered;
+  }
+
+  Params params_;
+  Rate rate_;
+  Duration noise_;
+  std::deque<Flow> flows_;
+  Time now_;
+  Time free_at_;
+  std::mt19937 random_;
+};
+
+constexpr Rate kSharedRate = Rate::bits_per_second(2e9);
+
+/// The first flow's share over the second's, once they have settled. They must fill the link.
+double ratio_of_shares(SharedQueue&& link) {
+  link.run(300ms);
+  const std::vector<double> parts = link.run(500ms);
+  EXPECT_GT(parts[0] + parts[1], 0.95);
+  return parts[0] / parts[1];
+}
+
+// These weights keep the queue too short for drains, which share the link more evenly.
+TEST(RateLaw, SharesALinkInTheRatioOfTheWeights) {
+  EXPECT_NEAR(ratio_of_shares({kSharedRate, {{.weight = 0.8}, {.weight = 0.2}}}), 4, 0.5);
+}
+
+TEST(RateLaw, GivesNoLargerShareForAFasterNicOrAShorterPath) {
+  EXPECT_NEAR(ratio_of_shares({kSharedRate, {{.nic = kSharedRate * 50}, {.nic = kSharedRate}}}), 1, 0.15);
+  EXPECT_NEAR(ratio_of_shares({kSharedRate, {{.round_trip = 50us}, {.round_trip = 500us}}}), 1, 0.25);
+}
+
+TEST(RateLaw, GivesEqualSharesWhateverNicTheFlowsState) {
+  for (const Rate nic : {kSharedRate * 12, kSharedRate * 50, kUnknownNicRate})
+    EXPECT_NEAR(ratio_of_shares({kSharedRate, {{.nic = nic}, {.nic = kSharedRate}}}), 1, 0.05) << nic / kSharedRate;
+}
+
+// The first flow has had a fast link to itself, and the second has only ever had a share of a slow one. This judges
+// the price alone, with a queue too short for drains. A link that slows down can also begin a contest.
+TEST(RateLaw, GivesEqualSharesWhateverRateTheFlowsHaveMeasured) {
+  for (const double times : {1.0, 2.0, 2.9}) {
+    SharedQueue link(kSharedRate * times, {{.weight = 0.08, .own_class = true}});
+    link.run(50ms);
+    link.set_rate(kSharedRate);
+    link.run(50ms);
+    link.add({.weight = 0.08, .own_class = true});
+    EXPECT_NEAR(ratio_of_shares(std::move(link)), 1, 0.1) << times;
+  }
+}
+
+TEST(RateLaw, GivesEqualSharesOnALinkOfUnequallyNoisyHosts) {
+  EXPECT_NEAR(ratio_of_shares({kSharedRate, {{.bunching = 12us}, {}}}), 1, 0.1);
+}
+
+TEST(RateLaw, DoublesItsRateInEachRoundTripAtFirst) {
+  SharedQueue link(kSharedRate, {{.round_trip = 20ms}});
+  link.run(12 * 20ms);  // The link carries 667 first windows.
+  EXPECT_GT(link.run(40ms)[0], 0.9);
+}
+
+TEST(RateLaw, FillsALinkWhoseNoiseIsFarAboveTheQuietLevel) {
+  SharedQueue link(kSharedRate / 10, {{.weight = 0.1, .round_trip = 2ms}}, 500us);
+  link.run(500ms);
+  EXPECT_GT(link.run(1s)[0], 0.9);
+}
+
+TEST(RateLaw, HasItsRateAgainSoonAfterAnOutage) {
+  SharedQueue link(kSharedRate, {{}});
+  link.run(50ms);
+  link.run(200ms, /*is_cut=*/true);
+  EXPECT_GT(link.run(10ms)[0], 0.9);
+}
+
+}  // namespace
+}  // namespace taketurns

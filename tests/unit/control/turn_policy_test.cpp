@@ -1,0 +1,143 @@
+#include "control/turn_policy.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+namespace taketurns {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// An endpoint with one flow, which has measured its link in two bursts.
+class WeighedJob {
+ public:
+  static constexpr Rate kLink = Rate::bits_per_second(1e9);
+
+  WeighedJob(Duration solo, Duration pause, Policy policy = Policy::taketurns)
+      : size_(kLink * solo), policy_(policy, bursts_, job_) {
+    for (int burst = 0; burst < 3; ++burst) {
+      if (burst > 0) deliver(1);
+      bursts_.declare(size_, now_ += pause);
+      bursts_.on_queued(part_, size_, now_);
+    }
+  }
+
+  /// Delivers this part of the burst at the link's rate.
+  void deliver(double part) {
+    for (Bytes left = size_ * part; left > Bytes();) {
+      const Bytes step = std::min(left, Bytes(64'000));
+      bursts_.on_acknowledged(part_, step, now_ += step / kLink);
+      left -= step;
+    }
+  }
+
+  void wait(Duration time) {
+    for (const Time end = now_ + time; now_ < end;) bursts_.on_path_alive(now_ += 1ms);
+  }
+
+  void next_burst() {
+    bursts_.declare(size_, now_);
+    bursts_.on_queued(part_, size_, now_);
+  }
+
+  void set_lead(double lead) { job_.set_lead(lead); }
+
+  double weight(FlowFacts flow = {}) {
+    const Share share = policy_.share_of(params_, part_, flow);
+    return share.part * std::exp(share.urgency);
+  }
+
+ private:
+  Params params_;
+  Bytes size_;
+  BurstTracker bursts_;
+  JobStanding job_{bursts_, 4ms};
+  TurnPolicy policy_;
+  BurstPart part_;
+  Time now_;
+};
+
+TEST(TurnPolicy, KeepsALeaderFarAboveAFollowerThatHasWaitedForItWhateverTheirLength) {
+  for (const Duration solo : {10ms, 100ms, 1'000ms, 10'000ms}) {
+    WeighedJob leader(solo, 3 * solo);
+    WeighedJob follower(solo, 3 * solo);
+    leader.deliver(0.9);
+    follower.wait(solo / 5);
+    EXPECT_GT(leader.weight(), 8 * follower.weight()) << to_string(solo);
+  }
+}
+
+TEST(TurnPolicy, KeepsAFollowerBelowALeaderForHalfOfItsWaitWhateverTheirLength) {
+  for (const Duration solo : {10ms, 100ms, 1'000ms, 10'000ms}) {
+    WeighedJob leader(solo, 3 * solo);
+    WeighedJob follower(solo, 3 * solo);
+    leader.deliver(0.7);
+    follower.wait(solo * 2 / 5);
+    EXPECT_GT(leader.weight(), 8 * follower.weight()) << to_string(solo);
+  }
+}
+
+TEST(TurnPolicy, LiftsABurstAboveFairTrafficBeforeItHasLostItsSoloTime) {
+  for (const Duration solo : {10ms, 100ms, 10'000ms}) {
+    WeighedJob job(solo, 3 * solo);
+    EXPECT_LT(job.weight(), 1);
+    job.wait(solo * 3 / 4);
+    EXPECT_GT(job.weight(), 1) << to_string(solo);
+    job.wait(20 * solo);
+    EXPECT_LT(job.weight(), 8) << to_string(solo);
+  }
+}
+
+TEST(TurnPolicy, FavoursShortBurstsOnlyIfTheJobPauses) {
+  EXPECT_GT(WeighedJob(3ms, 100ms).weight(), 5 * WeighedJob(3ms, 0ms).weight());
+  EXPECT_GT(WeighedJob(3ms, 100ms).weight(), 10 * WeighedJob(100ms, 100ms).weight());
+}
+
+TEST(TurnPolicy, TakesTheFloorFromAFlowThatIsAheadOfItsJob) {
+  WeighedJob job(100ms, 300ms);
+  job.deliver(0.2);
+  job.wait(200ms);
+  const double of_slowest = job.weight();
+  job.set_lead(0.1);
+  EXPECT_LT(job.weight(), of_slowest / 20);
+}
+
+TEST(TurnPolicy, MakesUpForEveryTrunkOnlyOnceTheFlowStarves) {
+  WeighedJob job(100ms, 300ms);
+  EXPECT_LT(job.weight({.trunks = 3}), 3 * job.weight());
+  job.wait(100ms);
+  EXPECT_GT(job.weight({.trunks = 3}), 15 * job.weight());
+}
+
+TEST(TurnPolicy, GivesNothingForAStatedRate) {
+  WeighedJob job(100ms, 300ms);
+  job.wait(50ms);
+  EXPECT_EQ(job.weight({.stated = WeighedJob::kLink * 50}), job.weight());
+}
+
+TEST(TurnPolicy, DoubtsItsBestRateOnlyAfterALateBurstAndForACredibleStatedRate) {
+  const auto weight_after = [](Duration wait, double stated_in_links) {
+    const FlowFacts flow{.stated = WeighedJob::kLink * stated_in_links};
+    WeighedJob job(100ms, 300ms);
+    job.wait(wait);
+    job.weight(flow);
+    job.deliver(1);
+    job.next_burst();
+    job.wait(30ms);
+    return job.weight(flow);
+  };
+  EXPECT_GT(weight_after(200ms, 4), 1);
+  EXPECT_LT(weight_after(50ms, 4), 0.1);
+  EXPECT_LT(weight_after(200ms, 50), 0.1);
+}
+
+TEST(TurnPolicy, IsFlatUnderFair) {
+  WeighedJob job(100ms, 300ms, Policy::fair);
+  job.deliver(0.5);
+  job.wait(300ms);
+  EXPECT_EQ(job.weight(), 1);
+}
+
+}  // namespace
+}  // namespace taketurns
