@@ -47,6 +47,9 @@ constexpr double kOpeningHaste = 0.3;
 constexpr double kLeadSlope = 22;
 constexpr double kFloorLeadSlope = 48;
 constexpr double kMostLead = 0.22;
+// Of the lead that flows with parts of one bid usually have, this much does not count. It is a mean of so many acks.
+constexpr double kForgivenLead = 0.7;
+constexpr double kUsualLeadAcks = 10;
 
 // A flow meets the sum of its trunks' queues. Its weight grows as this power of their number, which is pure gain where
 // only one is busy. Its floor makes up for the rest once it has lost this part of its time.
@@ -77,18 +80,18 @@ double time_lost(const BurstProgress& burst, Seconds solo, const FlowFacts& flow
 
 /// Where one flow stands in a burst.
 struct Position {
-  Position(const BurstProgress& burst, const FlowFacts& flow, double slowest, double rate_over_best)
+  Position(const BurstProgress& burst, const FlowFacts& flow, double job, double rate_over_best)
       : solo(solo_time(burst, flow)),
         trip(flow.round_trip / solo),
         own(burst.fraction()),
-        done(std::min(slowest, own)),
-        lead(std::min(own - done, kMostLead)),
+        done(std::min(job, own)),
+        lead(std::min(own - job, kMostLead)),
         lost(time_lost(burst, solo / rate_over_best, flow)) {}
 
   Seconds solo;
   double trip;  // In solo times.
   double own;   // The part of its bytes that it has delivered,
-  double done;  // and the same for its job's slowest flow.
+  double done;  // and the same for its job, if that is less.
   double lead;
   double lost;  // In solo times.
 };
@@ -106,7 +109,8 @@ double turn_weight(const Position& at, double most_by_size, double rest) {
 
 double floor_weight(const Position& at, double rest) {
   const double late = std::pow(at.lost / kFloorWait, kFloorPower);
-  return kMostFloor * late / (1 + late) * std::exp(-kFloorSlope * (at.done - 0.5) - kFloorLeadSlope * at.lead) *
+  return kMostFloor * late / (1 + late) *
+         std::exp(-kFloorSlope * (at.done - 0.5) - kFloorLeadSlope * std::max(at.lead, 0.0)) *
          for_trunks(at.lost / (kBorneLack * (at.own + 0.25)), rest);
 }
 
@@ -125,6 +129,15 @@ double TurnPolicy::rate_over_best(const Share& share, const FlowFacts& flow) {
   return flow.stated > Rate() ? std::min(guess, stated) : guess;
 }
 
+// Flows with small parts of a bid scatter by chance, so nearly all lead the slowest. If they only yielded, the job's
+// bid would shrink along its burst. So they go by a point among them, and those behind it gain, up to a whole bid.
+double TurnPolicy::job_position(double own, const FlowSplit& split, Time now) {
+  const double slowest = std::min(job_.slowest(now), own);
+  usual_lead_ += (own - slowest - usual_lead_) / kUsualLeadAcks;
+  const double room = std::max(0.0, -std::log(split.part * split.bid)) / kLeadSlope;
+  return slowest + std::min(kForgivenLead * usual_lead_, room);
+}
+
 Share TurnPolicy::share_of(const Params& params, const BurstPart& part, const FlowFacts& flow) {
   const double path = std::pow(flow.trunks, kPathPower);
   Share share{.part = bursts_.bid_part() * part.split.part * part.split.bid * path,
@@ -134,7 +147,7 @@ Share TurnPolicy::share_of(const Params& params, const BurstPart& part, const Fl
               .busy_flows = bursts_.busy_flows()};
   if (is_flat_ || !share.burst) return share;
   const double guess = rate_over_best(share, flow);
-  const Position at(*share.burst, flow, job_.slowest(flow.now), guess);
+  const Position at(*share.burst, flow, job_position(share.burst->fraction(), part.split, flow.now), guess);
   const double rest = std::max(
       1.0, std::pow(flow.trunks, params.steepness) / path * std::min(1.0, std::pow(at.solo.count() / kShortSolo, 2)));
   // In its first burst, a job has not yet shown that it pauses.
@@ -146,7 +159,7 @@ Share TurnPolicy::share_of(const Params& params, const BurstPart& part, const Fl
   share.urgency = std::log(weight) - kLeadSlope * at.lead;
   // An opening has only a floor. With a short burst's turn too, each step of a follower would pass the leader.
   if (const auto opening = bursts_.opening()) {
-    Position early(*opening, flow, 1, guess);
+    Position early(*opening, flow, opening->fraction(), guess);
     early.lost += kOpeningHaste;
     share.urgency = std::max(share.urgency, std::log(kOpeningFloor * floor_weight(early, rest)));
   }

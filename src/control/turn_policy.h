@@ -37,10 +37,12 @@ class TurnPolicy {
 
  private:
   double rate_over_best(const Share& share, const FlowFacts& flow);
+  double job_position(double own, const FlowSplit& split, Time now);
 
   const bool is_flat_;
   const BurstTracker& bursts_;
   const JobStanding& job_;
+  double usual_lead_ = 0;
   uint64_t burst_number_ = 0;
   double lost_ = 0;       // By that burst, in the solo times that the endpoint has measured,
   double last_lost_ = 0;  // and by the one before.

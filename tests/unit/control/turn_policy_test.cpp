@@ -42,6 +42,7 @@ class WeighedJob {
   }
 
   void set_lead(double lead) { job_.set_lead(lead); }
+  void set_split(FlowSplit split) { part_.split = split; }
 
   double weight(FlowFacts flow = {}) {
     const Share share = policy_.share_of(params_, part_, flow);
@@ -101,6 +102,22 @@ TEST(TurnPolicy, TakesTheFloorFromAFlowThatIsAheadOfItsJob) {
   const double of_slowest = job.weight();
   job.set_lead(0.1);
   EXPECT_LT(job.weight(), of_slowest / 20);
+}
+
+TEST(TurnPolicy, GivesWhatPartsOfABidYieldToTheirSlowestButNeverOverAWholeBid) {
+  WeighedJob job(100ms, 300ms);
+  job.deliver(0.5);
+  const double whole = job.weight();
+  job.set_split({.part = 1.0 / 16});
+  const auto weight_of_slowest_behind = [&](double lead) {
+    job.set_lead(lead);
+    for (int ack = 0; ack < 100; ++ack) job.weight();
+    job.set_lead(0);
+    return job.weight();
+  };
+  EXPECT_NEAR(weight_of_slowest_behind(0), whole / 16, whole / 1000);
+  EXPECT_GT(weight_of_slowest_behind(0.1), whole / 5);
+  EXPECT_LT(weight_of_slowest_behind(0.5), whole * 1.01);
 }
 
 TEST(TurnPolicy, MakesUpForEveryTrunkOnlyOnceTheFlowStarves) {
