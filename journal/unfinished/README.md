@@ -74,7 +74,3 @@ The first three are one fault: **something that a starved flow measures differen
 
 The same patch has a receiver invite a sender that hears no replies, which ends a needless failure behind firewalls. Under the old law that changes how jobs resume after an outage, and `independent.simulated-churn` then has one burst at 1.68 times its replay time.
 So it waits for the next law, on which that check has not been run.
-
-## Early Offers
-
-[ask-for-early-offers.patch](ask-for-early-offers.patch) [spares a stream's first use its retry](../measured-rates.md). It shifts the timing of every simulated test, and only its own test has been run.

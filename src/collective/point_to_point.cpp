@@ -12,10 +12,6 @@
 namespace taketurns::collective {
 namespace {
 
-/// From this size on, copying a message costs more than the round trip of a rendezvous.
-constexpr size_t kMinRendezvousBytes = 240'000;
-/// Bounds the memory that receivers spend on eager messages which they have not asked for.
-constexpr size_t kMaxUnreceivedEagerBytes = 4 << 20;
 /// A rendezvous is cut into pieces that are well within a stream's limit on one message.
 constexpr size_t kMaxPieceBytes = 64 << 20;
 /// See Channels::remind(). It is long, since a spare receive may stay posted for ever.
@@ -39,8 +35,6 @@ PointToPoint::PointToPoint(Membership& membership, Duration timeout_after_death,
       control_(
           membership.roster(),
           {.kind = "p2p", .urgent = true, .on_change = [this](int peer) { guarded([&] { read_control(peer); }); }}),
-      eager_(membership.roster(),
-             {.kind = "p2p-eager", .on_change = [this](int peer) { guarded([&] { read_eager(peer); }); }}),
       rendezvous_(membership.roster(), {.kind = "p2p-bulk",
                                         .window = Bytes(0),
                                         .on_change = [this](int peer) { guarded([&] { advance_rendezvous(peer); }); }}),
@@ -64,20 +58,12 @@ PointToPoint::Pending PointToPoint::pending(int peer, int tag, ElementType type,
   return {peer, tag, type, std::move(completion), {}, {}, transport_.now() - transport_.awake()};
 }
 
-PointToPoint::Protocol PointToPoint::protocol_for(size_t size) const {
-  if (size <= kMaxEagerBytes) return Protocol::inlined;
-  return size < kMinRendezvousBytes && eager_bytes_ + size <= kMaxUnreceivedEagerBytes ? Protocol::eager
-                                                                                       : Protocol::rendezvous;
-}
-
 void PointToPoint::send(Input data, int destination, int tag, ElementType type, Completion completion) {
   if (const std::optional<Error> error = absence(destination, "send to")) return completion.finish(error, -1);
   if (last_calls_.has_ended()) return completion.finish(last_calls_.doom(rank_, "send"), -1);
-  const Protocol protocol = protocol_for(data.size());
-  if (protocol == Protocol::eager) eager_bytes_ += data.size();
   const auto send = sends_
                         .emplace(std::pair(destination, sends_made_++),
-                                 Send{pending(destination, tag, type, std::move(completion)), data, protocol})
+                                 Send{pending(destination, tag, type, std::move(completion)), data})
                         .first;
   if (has_joined_) guarded([&] { announce(send->first.second, send->second); });
 }
@@ -87,10 +73,9 @@ void PointToPoint::signal(int peer, Kind kind, uint64_t number) {
 }
 
 void PointToPoint::announce(uint64_t number, Send& send) {
-  const Header request{Kind::request_to_send, send.tag, number, send.data.size(), send.protocol, send.type};
+  const Header request{Kind::request_to_send, send.tag, number, send.data.size(), send.type};
   open(send.peer);
-  control_.send(send.peer, encode_message(request, send.protocol == Protocol::inlined ? send.data : Input()));
-  if (send.protocol == Protocol::eager) eager_.send(send.peer, Payload::copy_of(send.data));
+  control_.send(send.peer, encode_message(request, send.data.size() <= kMaxEagerBytes ? send.data : Input()));
   send.requests_sent = control_.messages_sent(send.peer);
   ask_if_ended(send.peer);
 }
@@ -183,8 +168,8 @@ void PointToPoint::read_control(int peer) {
     const auto header = take_header<Header>(message->payload.bytes);
     is_awaited |= header.kind == Kind::receipt;
     peers_[peer].has_spoken = true;
-    if (header.kind == Kind::request_to_send || header.kind == Kind::last_call) {
-      peers_[peer].arriving.push_back({peer, header, std::move(message->payload)});
+    if (header.kind == Kind::request_to_send) {
+      on_request({peer, header, std::move(message->payload)});
     } else if (header.kind == Kind::receipt) {
       on_receipt(peer, header.number);
     } else if (header.kind != Kind::clear_to_send) {
@@ -195,20 +180,6 @@ void PointToPoint::read_control(int peer) {
   }
   control_.commit(peer, is_awaited);
   finish_receives(peer);
-  read_eager(peer);
-}
-
-void PointToPoint::read_eager(int peer) {
-  for (std::deque<Request>& arriving = peers_[peer].arriving; !arriving.empty(); arriving.pop_front()) {
-    Request& request = arriving.front();
-    if (request.header.protocol == Protocol::eager) {
-      const std::optional<Message> message = eager_.receive(peer);
-      if (!message) return;
-      eager_.commit(peer);
-      request.data = message->payload;
-    }
-    request.header.kind == Kind::last_call ? on_signal(peer, request.header) : on_request(std::move(request));
-  }
 }
 
 // The receiver posts buffers in the order in which it clears sends, and the sender queues data in that same order, so
@@ -302,7 +273,6 @@ void PointToPoint::finish_send_if_done(Sends::iterator send) {
 
 void PointToPoint::finish_send(Sends::iterator send, const std::optional<Error>& error) {
   ++activity_;
-  if (send->second.protocol == Protocol::eager) eager_bytes_ -= send->second.data.size();
   send->second.completion.finish(error, error ? -1 : rank_);
   sends_.erase(send);
 }
@@ -333,7 +303,6 @@ void PointToPoint::close() { control_.close_all(); }
 // The control streams stay open until close(), so that receipts which are on their way still arrive.
 void PointToPoint::stop(const Error& error) {
   rendezvous_.close_all();
-  eager_.close_all();
   unmatched_.clear();
   posted_ = announced_ = {};
   tickets_by_id_.clear();

@@ -14,8 +14,9 @@
 namespace taketurns::collective {
 
 /// A sender announces each message with a request to send, which the receiver matches against its posted receives, so
-/// tags can be taken in any order. How the data travels depends on its size; see Protocol. Nothing is sent or taken
-/// before the join has succeeded.
+/// tags can be taken in any order. A small message follows its request's header. A larger one is a rendezvous: it is
+/// sent when the receiver has posted its buffer, and goes straight into that. Nothing is sent or taken before the join
+/// has succeeded.
 ///
 /// An operation whose peer has gone ends with an error, but does not fail the group, since nobody may be waiting for
 /// it.
@@ -65,18 +66,11 @@ class PointToPoint {
     answer,  // The number is the count, or zero if the rank is not blocked.
   };
 
-  enum class Protocol : int64_t {
-    inlined,     // The data follows the header of the request.
-    eager,       // A copy of the data is sent at once, on a stream that is not urgent.
-    rendezvous,  // The data is sent when the receiver has posted its buffer, and goes straight into that.
-  };
-
   struct Header {
     Kind kind;
     int32_t tag = 0;
     uint64_t number = 0;  // Of the send.
     uint64_t size = 0;
-    Protocol protocol = Protocol::inlined;
     ElementType type;
   };
 
@@ -94,7 +88,6 @@ class PointToPoint {
 
   struct Send : Pending {
     Input data;
-    Protocol protocol;
     bool has_receipt = false;
     uint64_t requests_sent = 0;  // The control stream's count after its request.
     uint64_t messages_sent = 0;  // The rendezvous stream's count after its data, which is in use until acknowledged.
@@ -124,11 +117,8 @@ class PointToPoint {
 
   /// Each queue is in the order of its stream.
   struct Peer {
-    bool is_idle() const {
-      return arriving.empty() && rendezvous_receives.empty() && rendezvous_sends.empty() && receipts.empty();
-    }
+    bool is_idle() const { return rendezvous_receives.empty() && rendezvous_sends.empty() && receipts.empty(); }
 
-    std::deque<Request> arriving;  // The first still lacks its eager data, and no later one may pass it.
     std::deque<Receives::iterator> rendezvous_receives;
     std::deque<uint64_t> rendezvous_sends;
     std::deque<Receipt> receipts;
@@ -138,13 +128,11 @@ class PointToPoint {
   template <class Action>
   void guarded(Action action);
   Pending pending(int peer, int tag, ElementType type, Completion completion);
-  Protocol protocol_for(size_t size) const;
   void signal(int peer, Kind kind, uint64_t number = 0);
   void announce(uint64_t number, Send& send);
   void open(int peer);
   void listen_to(int source);
   void read_control(int peer);
-  void read_eager(int peer);
   void advance_rendezvous(int peer);
   void on_clear_to_send(uint64_t number, Send& send);
   void on_request(Request request);
@@ -186,7 +174,6 @@ class PointToPoint {
   Membership& membership_;
   std::function<void()> on_change_;
   Channels control_;
-  Channels eager_;
   Channels rendezvous_;
   DeadlineTimer timer_;
   DeadlineTimer reminder_timer_;
@@ -210,8 +197,7 @@ class PointToPoint {
   TagIndex posted_;  // The receives that have matched no message.
   std::map<int, Peer> peers_;
   std::map<Ticket, Request> unmatched_;
-  TagIndex announced_;      // It lists each of those under its sender, and under kAnySource.
-  size_t eager_bytes_ = 0;  // Sent and not yet received.
+  TagIndex announced_;  // It lists each of those under its sender, and under kAnySource.
 };
 
 /// A failure empties the lists of operations, so it is raised only after the stack has unwound.

@@ -20,7 +20,7 @@ constexpr Duration kTimeToConfirm = std::chrono::seconds(2);
 
 void PointToPoint::on_departure(int rank) {
   guarded([&] {
-    for (Channels* channels : {&control_, &eager_, &rendezvous_}) channels->close(rank);
+    for (Channels* channels : {&control_, &rendezvous_}) channels->close(rank);
     finish_receives(rank);
     advance_rendezvous(rank);
     for (const Receives::iterator receive : peers_[rank].rendezvous_receives)

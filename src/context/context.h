@@ -88,6 +88,8 @@ struct Context {
   std::map<std::string, Outbox*, std::less<>> outboxes;
   std::map<std::string, Inbox*, std::less<>> inboxes;
   std::map<InboxTable*, Duration> offer_rounds;  ///< The longest Offer::round of each session that has had one.
+  /// The sessions whose Offers came before their receivers had opened, by the streams' names.
+  std::map<std::string, InboxTable*, std::less<>> early_offers;
   ClosedReceivers closed_receivers;
   DeclaredWaits waits;
   const std::shared_ptr<SourceChecks> source_checks = std::make_shared<SourceChecks>();

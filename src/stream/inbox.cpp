@@ -26,6 +26,7 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
   if (durability_) resume(options);
   predecessor_ = context.closed_receivers.take(name_);
   take_attempt([] {});
+  if (const auto early = context.early_offers.extract(name_)) early.mapped()->send(Awaited{name_});
   context.inboxes.emplace(name_, this);
 }
 

@@ -3,9 +3,16 @@
 #include "stream/inbox.h"
 
 namespace taketurns {
+namespace {
+
+/// An Offer that is forgotten is still repeated.
+constexpr size_t kMaxEarlyOffers = 1024;
+
+}  // namespace
 
 InboxTable::~InboxTable() {
   context_.offer_rounds.erase(this);
+  std::erase_if(context_.early_offers, [this](const auto& offer) { return offer.second == this; });
   context_.notes.forget(*this);
   for (const Slot& slot : slots_) {
     if (slot.inbox != nullptr) slot.inbox->on_detached();
@@ -47,6 +54,8 @@ void InboxTable::on_offer(const Offer& offer) {
   slot.inbox = nullptr;
   const auto inbox = context_.inboxes.find(offer.name);
   if (inbox != context_.inboxes.end()) return inbox->second->on_offer(*this, offer);
+  if (context_.early_offers.size() == kMaxEarlyOffers) context_.early_offers.clear();
+  context_.early_offers.insert_or_assign(std::string(offer.name), this);
   const std::optional<Reset> failure = context_.closed_receivers.reply_to(offer, context_.clock.now());
   failure ? send(*failure) : send(Detached{offer.binding});
 }

@@ -133,7 +133,7 @@ Time Outbox::next_idle_offer() const {
 }
 
 void Outbox::on_awaited_by(const StreamFlow& flow) {
-  if (&flow == &flow_ && offer_round() > Duration{}) request_timer_.set_now();
+  if (&flow == &flow_ && !has_answer() && !is_over()) request_timer_.set_now();
 }
 
 // Each stream keeps to a step of its own, so streams that began together do not stay together.

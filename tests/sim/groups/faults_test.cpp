@@ -287,7 +287,7 @@ TEST(LargeMessages, SurviveLossEvenIfRanksLeaveAtOnce) {
     SimulatedJob job(2, seed);
     job.loss = 0.1;
     job.closes_when_done = true;
-    const size_t count = seed % 2 == 0 ? 50'000 : 100'000;  // Sent unasked, and not.
+    const size_t count = seed % 2 == 0 ? 50'000 : 100'000;
     job.send(count);
     job.pass(kTimeout);
     for (const Outcome& outcome : job.outcomes) EXPECT_TRUE(outcome.time && !outcome.error) << seed;

@@ -76,6 +76,22 @@ TEST(Cluster, BroadcastsWithDifferentRootsRunAtOnce) {
   }
 }
 
+// Its streams' Offers have been turned away, and their next retry may be milliseconds off.
+TEST(Cluster, ALateRanksFirstCallWaitsForNoRetry) {
+  for (Duration lateness = 20ms; lateness < 30ms; lateness += 2ms) {
+    Cluster cluster({});
+    const Cluster::Job job = place(cluster, even_placement(2, 1));
+    cluster.time_barrier(job);
+    std::array data{std::vector<std::byte>(100'000), std::vector<std::byte>(100'000)};
+    int left = 2;
+    for (const int rank : {0, 1}) {
+      cluster.submit(*job[rank], job[rank]->planner.broadcast(data[rank], 0), [&] { --left; });
+      cluster.pass(rank == 0 ? lateness : 2ms);
+    }
+    EXPECT_EQ(left, 0);
+  }
+}
+
 TEST(Cluster, ACallDoesNotWaitForTheLastOnesAcknowledgements) {
   Cluster cluster({.nic_rate = Rate::bits_per_second(1e9), .round_trip = 20ms});
   const Cluster::Job job = place(cluster, even_placement(2, 1));
