@@ -408,6 +408,11 @@ void taketurns_group_free(taketurns_group* group);
 taketurns_result taketurns_group_shrink(taketurns_group* group, const int* excluded, size_t count,
                                         taketurns_group** next);
 taketurns_result taketurns_group_grow(taketurns_group* group, int newcomers, double patience, taketurns_group** next);
+/// With these, the side that has the rank `anchor` goes on, and no other. See ChangeOptions::anchor.
+taketurns_result taketurns_group_shrink_with_anchor(taketurns_group* group, const int* excluded, size_t count,
+                                                    int anchor, taketurns_group** next);
+taketurns_result taketurns_group_grow_with_anchor(taketurns_group* group, int newcomers, double patience, int anchor,
+                                                  taketurns_group** next);
 /// The options list any of the group's members, of which one is enough.
 taketurns_result taketurns_group_join_sized(size_t options_size, taketurns_group_endpoint* endpoint,
                                             const taketurns_group_options* options, taketurns_group** group);

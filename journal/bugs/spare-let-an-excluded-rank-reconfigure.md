@@ -6,7 +6,7 @@ The tester of the clients.
 
 ## How it showed
 
-Two groups ran side by side (`torch/spare-lets-an-excluded-rank-reconfigure`).
+Two groups ran side by side. That is [now the coordinator's choice](../who-goes-on.md), so the script has gone with the vote.
 
 ## Cause
 

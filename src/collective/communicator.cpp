@@ -202,11 +202,11 @@ void Communicator::change(const ChangeOptions& options, std::function<void(const
   continue_ending_calls();
 }
 
-void Communicator::skip(std::function<void(const Succession::Outcome&)> on_outcome,
+void Communicator::skip(std::optional<int> anchor, std::function<void(const Succession::Outcome&)> on_outcome,
                         std::function<void()> on_joined_elsewhere) {
   if (outcome_) return on_outcome(*outcome_);
   on_skipped_ = std::move(on_outcome);
-  succession_.request_provisionally([this, report = std::move(on_joined_elsewhere)] {
+  succession_.request_provisionally(anchor, [this, report = std::move(on_joined_elsewhere)] {
     on_skipped_ = nullptr;
     report();
   });

@@ -142,6 +142,8 @@ class Group::Implementation {
     require(size + options.newcomers <= collective::kMaxRanksToChange,
             fmt::format("a group that shrinks or grows may have {} ranks at most", collective::kMaxRanksToChange));
     require(options.patience >= Duration(0), "the patience must not be negative");
+    if (options.anchor) collective::check_rank(*options.anchor, size, "anchor");
+    require(std::ranges::count(options.excluded, options.anchor) == 0, "the anchor cannot be excluded");
   }
 
   NextGroup begin_change(const ChangeOptions& options) {
@@ -361,14 +363,14 @@ bool Group::has_ended_calls(int rank) const { return implementation_->has_ended_
 void Group::end_collectives() { implementation_->end_collectives(); }
 Operation Group::end_calls() { return implementation_->start(Kind::send, std::mem_fn(&Communicator::end_calls)); }
 
-Group Group::shrink(std::vector<int> excluded) {
+Group Group::shrink(std::vector<int> excluded, std::optional<int> anchor) {
   require_may_block();
-  return begin_change({.excluded = std::move(excluded)}).get();
+  return begin_change({.excluded = std::move(excluded), .anchor = anchor}).get();
 }
 
-Group Group::grow(int newcomers, Duration patience) {
+Group Group::grow(int newcomers, Duration patience, std::optional<int> anchor) {
   require_may_block();
-  return begin_change({.newcomers = newcomers, .patience = patience}).get();
+  return begin_change({.newcomers = newcomers, .patience = patience, .anchor = anchor}).get();
 }
 
 Group Group::join(const GroupEndpoint& endpoint, GroupOptions options) {

@@ -12,10 +12,12 @@ namespace taketurns::collective {
 /// have voted first, so it is cleared only by a voter that knows that it never voted without that one. Any two quorums
 /// then share a rank. A rank votes only once it is ready, so the first phase also gathers how far the survivors have
 /// come.
+///
+/// If the ranks name an anchor, any voters that include it are a quorum, and no others. Those share a rank too.
 class Agreement {
  public:
   /// All but the first are final.
-  enum class Status : uint8_t { open, decided, excluded, no_quorum, withdrawn };
+  enum class Status : uint8_t { open, decided, excluded, no_quorum, other_anchor, withdrawn };
 
   struct Request {
     Progress progress;
@@ -27,6 +29,7 @@ class Agreement {
     /// followed by the program's own request.
     bool is_provisional = false;
     RankSet doubted;  // As in Knowledge.
+    std::optional<int> anchor;
   };
 
   Agreement(int rank, int size, Standing standing = {});
@@ -64,20 +67,23 @@ class Agreement {
   /// Whether all have voted, and are a quorum only if more of the dead are cleared.
   bool awaits_clearance() const;
   /// The ranks that have not ended, and are neither excluded nor lost.
-  RankSet present() const { return all_ & ~(known_.left | known_.dead | known_.excluded | lost_); }
+  RankSet present() const;
   /// Those that are absent only because they are lost.
   RankSet lost() const { return lost_ & ~(known_.left | known_.dead | known_.excluded); }
   /// Those that are present, and whose requests are still needed.
   RankSet late() const { return present() & ~(known_.progress.passed > 0 ? known_.asked : known_.ready); }
   /// Those whose next step this rank waits for.
   RankSet awaited() const;
+  /// The one that this rank has named, or else one that it has heard of.
+  std::optional<int> anchor() const;
   /// Whether these would be a quorum if all the dead were cleared.
-  bool may_be_quorum(const RankSet& ranks) const { return is_majority(ranks, known_.left | known_.dead); }
+  bool may_be_quorum(const RankSet& ranks) const { return is_quorum(ranks, known_.left | known_.dead); }
 
  private:
-  bool is_majority(const RankSet& ranks, const RankSet& discounted) const;
-  bool has_quorum() const { return is_majority(known_.voters, known_.left | known_.cleared); }
+  bool is_quorum(const RankSet& ranks, const RankSet& discounted) const;
+  bool has_quorum() const { return is_quorum(known_.voters, known_.left | known_.cleared); }
   bool has_all_votes() const { return known_.voters == present() && known_.votes == known_.voters; }
+  bool differs_on_anchor() const;
   void add_cuts(const RankSet& ranks, Cut::Kind kind);
   RankSet rechecking() const { return present() & known_.doubted & ~known_.rechecked; }
   void lead();
@@ -89,6 +95,7 @@ class Agreement {
   RankSet all_;
   Standing standing_;
   Knowledge known_;
+  std::optional<int> own_anchor_;
   RankSet lost_;
   RankSet cleared_;
   RankSet bypassed_;

@@ -14,9 +14,10 @@ struct Standing {
   std::vector<Address> hosts;      // Each rank's, without a port. It may be empty.
 };
 
-/// Returns voters with no cut between them, to which no other could be added. It keeps members before newcomers, then
-/// those whose hosts are cut from the fewest hosts, those with the fewest cuts, the longest members, those that had no
-/// cut before, and an accuser before the accused.
-RankSet without_cuts(const RankSet& voters, const std::vector<Cut>& cuts, const Standing& standing);
+/// Returns voters with no cut between them, to which no other could be added. It keeps the anchor, then members before
+/// newcomers, those whose hosts are cut from the fewest hosts, those with the fewest cuts, the longest members, those
+/// that had no cut before, and an accuser before the accused.
+RankSet without_cuts(const RankSet& voters, const std::vector<Cut>& cuts, const Standing& standing,
+                     std::optional<int> anchor = {});
 
 }  // namespace taketurns::collective

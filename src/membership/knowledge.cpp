@@ -39,6 +39,7 @@ void code(auto& codec, auto& self) {
   }
   for (auto* list : {&self.applicants, &self.proposal.newcomers}) code_list(codec, *list, kMaxNewcomers);
   code_list(codec, self.cuts, kMaxCuts);
+  if (codec.has_more(self.anchors.any())) code_set(codec, self.anchors, self.size);
 }
 
 }  // namespace
@@ -89,6 +90,7 @@ void Knowledge::merge(const Knowledge& other) {
   for (const Cut& cut : other.cuts) add_cut(cut);
   doubted |= other.doubted;
   rechecked |= other.rechecked;
+  anchors |= other.anchors;
   if (is_decided) return;
 
   const std::pair stage(ballot, is_accepting());
@@ -110,7 +112,7 @@ void Knowledge::merge(const Knowledge& other) {
 
 Blob encode(const Knowledge& knowledge) {
   const size_t newcomers = knowledge.applicants.size() + knowledge.proposal.newcomers.size();
-  Blob bytes(128 + 11 * size_t{knowledge.size} + 2 * sizeof(Newcomer) * newcomers +
+  Blob bytes(128 + 12 * size_t{knowledge.size} + 2 * sizeof(Newcomer) * newcomers +
              sizeof(Cut) * knowledge.cuts.size());
   Encoder output(bytes);
   code(output, knowledge);

@@ -101,9 +101,9 @@ void Succession::request(const ChangeOptions& change) {
   on_change();
 }
 
-void Succession::request_provisionally(std::function<void()> on_lapse) {
+void Succession::request_provisionally(std::optional<int> anchor, std::function<void()> on_lapse) {
   on_lapse_ = std::move(on_lapse);
-  request({});
+  request({.anchor = anchor});
 }
 
 void Succession::stop_awaiting_newcomers() {
@@ -218,7 +218,8 @@ void Succession::tell_agreement() {
   if (const std::optional<Progress> progress = is_ready_ ? std::nullopt : callbacks_.own_progress()) {
     Agreement::Request request{.progress = *progress,
                                .newcomers = static_cast<uint32_t>(request_->newcomers),
-                               .is_provisional = on_lapse_ != nullptr};
+                               .is_provisional = on_lapse_ != nullptr,
+                               .anchor = request_->anchor};
     for (const int rank : request_->excluded) request.excluded.set(rank);
     if (const auto complete = ballots_->blame.accuse(membership_.complaints(), request)) {
       is_ready_ = true;
@@ -270,6 +271,8 @@ Succession::Next Succession::next() const {
   const auto survivors = static_cast<int>(decision.survivors.count());
   Next next{charter_.next(decision)};
   next.charter.predecessor = charter_.id;
+  if (const std::optional<int> anchor = ballots_->agreement.anchor(); anchor && decision.survivors[*anchor])
+    next.anchor = new_rank(*anchor);
   for (const int gone : ranks_in(decision.survivors & ballots_->agreement.knowledge().left))
     next.charter.absentees.push_back(new_rank(gone));
   for (const auto& [from, to, kind] : ballots_->agreement.knowledge().cuts) {
@@ -303,6 +306,20 @@ Error Succession::refusal() const {
             fmt::format("{} has been excluded from generation {} of the group \"{}\"", own, charter_.generation + 1,
                         roster_.name),
             {roster_.rank}};
+  }
+  if (agreement.status() == Status::other_anchor) {
+    const std::optional<int> named = request_ ? request_->anchor : std::nullopt;
+    RankSet others = known.anchors;
+    if (named) others.reset(*named);
+    return {ErrorCode::incompatible,
+            fmt::format("all ranks must name the same anchor, but {} names {}, and another names {}", own,
+                        named ? membership_.name(*named) : "none", membership_.names(ranks_in(others)))};
+  }
+  if (const std::optional<int> anchor = agreement.anchor()) {
+    return {ErrorCode::no_quorum,
+            fmt::format("{} cannot go on without the anchor, {}, which has failed, left or is out of reach", own,
+                        membership_.name(*anchor)),
+            {*anchor}};
   }
   const RankSet reached = agreement.present().set(roster_.rank);
   const RankSet missing = first_ranks(roster_.size()) & ~reached & ~known.left;

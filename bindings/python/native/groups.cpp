@@ -408,15 +408,18 @@ void bind_changes(py::class_<ClosableGroup, Holder<ClosableGroup>>& type) {
       "For each rank, its rank in the last generation, or None for a newcomer.");
   type.def(
           "shrink",
-          [](const ClosableGroup& self, const std::vector<int>& excluded) { return change(self, {excluded}); },
-          "excluded"_a = py::tuple(),
-          "Returns the next generation, without the ranks that have failed or are excluded.")
+          [](const ClosableGroup& self, const std::vector<int>& excluded, std::optional<int> anchor) {
+            return change(self, {.excluded = excluded, .anchor = anchor});
+          },
+          "excluded"_a = py::tuple(), py::kw_only(), "anchor"_a = py::none(),
+          "Returns the next generation, without the ranks that have failed or are excluded. If all ranks name an "
+          "`anchor`, the side with that rank goes on, in place of the majority.")
       .def(
           "grow",
-          [](const ClosableGroup& self, int newcomers, std::optional<double> patience) {
-            return change(self, {{}, newcomers, patience ? seconds_argument(*patience, "patience") : kForever});
+          [](const ClosableGroup& self, int newcomers, std::optional<double> patience, std::optional<int> anchor) {
+            return change(self, {{}, newcomers, patience ? seconds_argument(*patience, "patience") : kForever, anchor});
           },
-          "newcomers"_a = 1, py::kw_only(), "patience"_a = py::none(),
+          "newcomers"_a = 1, py::kw_only(), "patience"_a = py::none(), "anchor"_a = py::none(),
           "As shrink(), and takes in processes that wait in join(). After `patience` it goes ahead with fewer.")
       .def_static("join", &join_group, "endpoint"_a, "members"_a, py::kw_only(), "name"_a = usual.name,
                   "timeout"_a = to_seconds(usual.timeout), "silence"_a = to_seconds(usual.silence),

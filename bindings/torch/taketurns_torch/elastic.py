@@ -45,14 +45,17 @@ class Generation:
 _histories: weakref.WeakKeyDictionary[Any, tuple[bool | str, bool]] = weakref.WeakKeyDictionary()
 
 
-def shrink(excluded: Sequence[int] = (), group: Any = None) -> Any:
-    """Replaces the group by one without the ranks that have failed or are excluded, and returns that."""
-    return _change(group, excluded, 0, None)
+def shrink(excluded: Sequence[int] = (), group: Any = None, *, anchor: int | None = None) -> Any:
+    """Replaces the group by one without the ranks that have failed or are excluded, and returns that.
+
+    If all ranks name an `anchor`, the side with that rank of the group goes on, in place of the majority.
+    """
+    return _change(group, excluded, 0, None, anchor)
 
 
-def grow(newcomers: int = 1, patience: timedelta | None = None) -> Any:
+def grow(newcomers: int = 1, patience: timedelta | None = None, *, anchor: int | None = None) -> Any:
     """Shrinks the default group, and takes in processes that wait in join(). After `patience` it takes fewer."""
-    return _change(None, (), newcomers, patience)
+    return _change(None, (), newcomers, patience, anchor)
 
 
 def address() -> str:
@@ -107,12 +110,12 @@ def _settle_last_call(group: Any) -> bool | str:
 
 
 @held_signals.hold()  # A handler would find no group.
-def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timedelta | None) -> Any:
+def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timedelta | None, anchor: int | None) -> Any:
     group = c10d._get_default_group() if group is None else group
     is_default = group is c10d.GroupMember.WORLD
     seconds = None if patience is None else patience.total_seconds()
     ours, gloo = _ours(group), gloo_groups.Connections(list(c10d._world.pg_map) if is_default else [group])
-    carrier = extension.load().change(ours, list(excluded), newcomers, seconds, is_default, gloo.release)
+    carrier = extension.load().change(ours, list(excluded), newcomers, seconds, anchor, is_default, gloo.release)
     last_call, size = _settle_last_call(group), group.size()
     was_out_of_reach = ours.has_failed_by_silence() or ours.has_deaths()
     backend, store = joining.backend_in(carrier), c10d._get_process_group_store(group)

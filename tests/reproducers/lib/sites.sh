@@ -45,7 +45,27 @@ os.execv(wire, [wire, rate, half, "0", half, loss, "16", *map(str, cables)])' "$
   on rb ip link show wan >/dev/null || exit 2
 }
 
-# ranks "HOST..." ARGUMENT... runs job.py as one rank on each of these hosts, and fails if one of them does.
+# Hides site b behind the address 198.18.0.2, which takes no connections from outside.
+hide_site_b() {
+  on rb ip address add 198.18.0.2/32 dev wan && on ra ip route replace blackhole 10.2.0.0/16 &&
+    on rb nft "add table ip nat; add chain ip nat out { type nat hook postrouting priority 100; };
+      add rule ip nat out oifname wan masquerade" || exit 2
+}
+
+# public_address HOST gives a host a public address that is not on its interface, as a cloud does. That of a1 is
+# 198.18.1.1, and that of b1 is 198.18.1.2. Private addresses then no longer reach its site.
+public_address() {
+  local router=r${1:0:1} other=rb number=1
+  [ "$router" = ra ] || other=ra number=2
+  on $other ip route replace blackhole 10.$number.0.0/16 && on "$router" nft "add table ip cloud;
+    add chain ip cloud out { type nat hook postrouting priority 100; };
+    add chain ip cloud in { type nat hook prerouting priority -100; };
+    add rule ip cloud out oifname wan ip saddr 10.$number.${1:1}.$number snat to 198.18.${1:1}.$number;
+    add rule ip cloud in ip daddr 198.18.${1:1}.$number dnat to 10.$number.${1:1}.$number" || exit 2
+}
+
+# ranks "HOST..." ARGUMENT... runs job.py as one rank on each of these hosts, and fails if one of them does. The store is
+# at $STORE_FOR_A and $STORE_FOR_B for the ranks of each site.
 # PyTorch is imported once, since that takes longer than most jobs.
 ranks() {
   MASTER_PORT=$((++MASTER_PORT)) timeout -s KILL "${PATIENCE:-70}" "$PY" -c '
@@ -55,7 +75,8 @@ def run(rank, host):
     libc = ctypes.CDLL(None)
     assert libc.setns(os.open(f"/run/netns/user-{host}", os.O_RDONLY), 0) == 0 and libc.unshare(0x04000000) == 0
     socket.sethostname(host)
-    os.environ.update(RANK=str(rank), WORLD_SIZE=str(len(hosts)), MASTER_ADDR="10.1.1.1")
+    store = os.environ.get(f"STORE_FOR_{host[0].upper()}", "10.1.1.1")
+    os.environ.update(RANK=str(rank), WORLD_SIZE=str(len(hosts)), MASTER_ADDR=store)
     runpy.run_path("job.py", run_name="__main__")
 jobs = [multiprocessing.get_context("fork").Process(target=run, args=each) for each in enumerate(hosts)]
 [job.start() for job in jobs], [job.join() for job in jobs]

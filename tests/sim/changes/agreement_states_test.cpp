@@ -19,13 +19,14 @@ class Enumeration {
     uint64_t rounds = 0;
     int false_deaths = 0;           // These are what a replacement, a free port or a forged close comes to.
     bool trusts_any_close = false;  // A planted fault: such a death frees a vote.
+    std::optional<int> anchor;
   };
 
   explicit Enumeration(const Limits& limits) : limits_(limits) {
     State first;
     for (int rank = 0; rank < kRanks; ++rank) {
       Local local{rank, {rank, kRanks}};
-      local.agreement.request({});
+      local.agreement.request({.anchor = limits.anchor});
       local.agreement.hear({.size = kRanks, .ready = first_ranks(kRanks)});
       first.ranks[rank] = number_of(local);
     }
@@ -39,6 +40,12 @@ class Enumeration {
   size_t states() const { return seen_.size(); }
   /// How many different sets of survivors were decided on.
   size_t outcomes() const { return outcomes_.count(); }
+  bool always_keeps(int rank) const {
+    for (size_t survivors = 0; survivors < outcomes_.size(); ++survivors) {
+      if (outcomes_[survivors] && !Few(survivors)[rank]) return false;
+    }
+    return true;
+  }
 
  private:
   using Few = std::bitset<kRanks>;
@@ -148,6 +155,17 @@ TEST(AgreementStates, NoneHasTwoDecisions) {
     const Enumeration all(limits);
     EXPECT_FALSE(all.has_split()) << "after " << all.states() << " states";
     EXPECT_EQ(all.outcomes(), (1 << kRanks) - 1);
+  }
+}
+
+TEST(AgreementStates, WithAnAnchorEachDecisionIsTheOnlyOneAndHasIt) {
+  constexpr int kAnchor = 1;
+  for (const Enumeration::Limits limits :
+       {Enumeration::Limits{.rounds = 1, .false_deaths = 3, .anchor = kAnchor}, {.rounds = 2, .anchor = kAnchor}}) {
+    const Enumeration all(limits);
+    EXPECT_FALSE(all.has_split());
+    EXPECT_EQ(all.outcomes(), 1 << (kRanks - 1));
+    EXPECT_TRUE(all.always_keeps(kAnchor));
   }
 }
 

@@ -155,6 +155,8 @@ class ElasticJob : public SimulatedJob {
   Duration pause = 100ms;
   /// How long a process takes to ask for the next generation.
   std::function<Duration(int host)> delay = [](int) { return 0s; };
+  /// The host whose process each one names as the anchor.
+  std::function<std::optional<int>(int host)> anchor = [](int) { return std::nullopt; };
   /// It may ask for a change in place of a process's next sum.
   std::function<std::optional<ChangeOptions>(int host, const Stay&)> wish = [](int, const Stay&) {
     return std::nullopt;
@@ -232,7 +234,11 @@ class ElasticJob : public SimulatedJob {
       ++stay().applied;
     }
 
-    void change(const ChangeOptions& options) {
+    void change(ChangeOptions options) {
+      if (const std::optional<int> host = job_.anchor(career_.host)) {
+        const std::vector<Address>& members = stay().members;
+        options.anchor = std::ranges::find(members, job_.hosts[*host].address()) - members.begin();
+      }
       later(job_.delay(career_.host), [=, this] { regroup().change(group_, options); });
     }
 

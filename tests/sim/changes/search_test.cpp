@@ -49,7 +49,7 @@ std::string history_of(const ElasticJob& job) {
 class Storm {
  public:
   /// With `only_kills`, every process that is not killed must go on. A `harsh` storm has further kinds of fault.
-  Storm(uint64_t seed, bool only_kills, bool is_harsh, const SimulatedSites& sites = {})
+  Storm(uint64_t seed, bool only_kills, bool is_harsh, const SimulatedSites& sites = {}, bool has_anchor = false)
       : random_(seed),
         only_kills_(only_kills),
         is_harsh_(is_harsh),
@@ -57,6 +57,7 @@ class Storm {
             is_harsh ? Conditions{2, 1 + static_cast<int>(seed % 3)} : Conditions{.sites = sites}) {
     job.count = random_.chance(0.2) ? 20'000 : 16;
     job.pause = 200ms;
+    if (has_anchor) job.anchor = [host = static_cast<int>(seed % job.size())](int) { return host; };
     job.pass(1s);
     if (is_harsh) damage_the_cluster(job, random_.branch("cluster"));
     if (is_harsh && !only_kills && random_.chance(0.25)) put_proxies_between(job);
@@ -92,6 +93,7 @@ class Storm {
     const Duration length = random_.up_to(7s);
     const int kind = only_kills_ ? 0 : pick(is_harsh_ ? 7 : 4);
     if (kind == 0) {
+      if (job.anchor(host) == host) return;
       note(fmt::format("kill {}", host));
       job.kill(host);
     } else if (kind == 1) {
@@ -198,6 +200,22 @@ TEST_P(ChangeSearch, SurvivorsAgreeAndGoOnAndTheOthersAreTold) { check_storms(fi
 TEST_P(ChangeSearch, SoTheyDoOnADamagedClusterWithFalseDeaths) { check_storms(first_seed(GetParam()), true); }
 
 TEST_P(ChangeSearch, SoTheyDoAtSeveralSites) { check_storms(first_seed(GetParam()), false, true); }
+
+TEST_P(ChangeSearch, AnAnchorOutlastsEveryStormAndIsInEveryGeneration) {
+  const uint64_t first = first_seed(GetParam());
+  for (uint64_t seed = first; seed < first + kSeedsPerShard && !HasFailure(); ++seed) {
+    const Storm storm(seed, false, false, {}, true);
+    const ElasticJob& job = storm.job;
+    SCOPED_TRACE(fmt::format("seed {}, loss {}, TCP {}\n{}", seed, job.loss, job.tcp.passes, storm.history()));
+    EXPECT_EQ(check_record(job.careers), "");
+    const int anchor = job.anchor(0).value();
+    EXPECT_THAT(job.working(), testing::Contains(anchor));
+    for (const Career& career : job.careers) {
+      EXPECT_FALSE(career.host == anchor && career.error);
+      for (const Stay& stay : career.stays) EXPECT_THAT(stay.members, testing::Contains(job.hosts[anchor].address()));
+    }
+  }
+}
 
 // A quorum is always alive here, so no change may wait for its timeout.
 TEST_P(ChangeSearch, TheFaultsOfOneHostExcludeNoOther) {

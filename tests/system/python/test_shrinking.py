@@ -81,6 +81,14 @@ def test_a_rank_that_was_stopped_is_told_that_it_is_excluded(job):
     assert on_all(groups, size_by_sum) == [{2}] * 2
 
 
+def test_only_the_anchors_side_goes_on(job):
+    _, _, victim, groups = job
+    victim.send_signal(signal.SIGSTOP)
+    for group in groups:
+        with pytest.raises(taketurns.NoQuorumError, match="without the anchor, rank 0"):
+            group.shrink(anchor=0)
+
+
 def test_a_signal_ends_the_wait_for_a_group_to_grow(job):
     key, addresses, _, _ = job
     previous = signal.signal(signal.SIGALRM, signal.default_int_handler)

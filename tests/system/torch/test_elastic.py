@@ -18,7 +18,8 @@ import pytest
 import ranks
 import torch
 import torch.distributed as dist
-from taketurns_torch import elastic
+from taketurns_torch import Options, elastic
+from torch._C._distributed_c10d import ErrorType
 from torch.distributed.tensor import DTensor, Partial, Replicate, init_device_mesh, parallel
 
 EXAMPLE = Path(__file__).parents[3] / "examples" / "ddp" / "elastic.py"
@@ -55,6 +56,21 @@ def lose_the_first_two():
 @needs("shrink_group")
 def test_shrink_group_outlives_the_store_and_a_second_death():
     ranks.run(lose_the_first_two, 4, ends_badly=(0, 1))
+
+
+def outlast_the_majority():
+    dist.init_process_group("taketurns", pg_options=Options(silence="2s"))
+    dist.barrier()
+    if dist.get_rank() < 2:
+        os.kill(os.getpid(), signal.SIGSTOP)
+    with pytest.raises(ValueError, match="the anchor cannot be excluded"):
+        elastic.shrink([2], anchor=2)
+    elastic.shrink([0, 1], anchor=2)
+    assert first_ranks() == [2]
+
+
+def test_an_anchor_goes_on_without_the_majority():
+    ranks.run(outlast_the_majority, 3, ends_badly=(0, 1))
 
 
 def leave_and_return():
@@ -161,6 +177,7 @@ def test_a_failed_sum_that_took_effect_is_written_back_to_a_view():
 def reconfigure():
     dist.init_process_group("taketurns", enable_reconfigure=True)
     rank, store = dist.get_rank(), dist.distributed_c10d._get_default_store()
+    backend = dist.group.WORLD._get_backend(torch.device("cpu"))
     with pytest.raises(RuntimeError, match="reconfigure"):
         dist.barrier()
     store.set(f"handle {rank}", dist._get_reconfigure_handle())
@@ -174,9 +191,11 @@ def reconfigure():
             os.kill(os.getpid(), signal.SIGKILL)
         with pytest.raises(RuntimeError, match="is dead"):
             dist.barrier()
+        assert backend.get_error() == ErrorType.COMM_ERROR
     for uuid in (3, -1, 2):
         dist._reconfigure(uuid, [handles[2], handles[0]]).wait()
         assert first_ranks() == [2, 0]
+        assert backend.get_error() == ErrorType.SUCCESS
     dist.destroy_process_group()
 
 
@@ -192,59 +211,67 @@ def start_reconfigurable(size):
     handles = [store.get(f"handle {each}").decode() for each in range(size)]
 
     def goes_on(uuid, members):
-        try:
-            dist._reconfigure(uuid, [handles[each] for each in members], timeout=timedelta(seconds=60)).wait()
-        except dist.DistBackendError as error:
-            assert "quorum" in str(error)
-            return False
-        assert first_ranks() == members
-        return True
+        dist._reconfigure(uuid, [handles[each] for each in members], timeout=timedelta(seconds=60)).wait()
+        return first_ranks() == members
 
     return rank, store, goes_on
 
 
-def reconfigure_on_both_sides():
-    """Rank 2 is frozen while two others go on. It then tries that with two spares, and at last comes back."""
-    rank, store, goes_on = start_reconfigurable(5)
+def reconfigure_without_frozen_ranks():
+    """Rank 0 goes on, and takes in a spare, while the majority is frozen. That wakes, and calls in its old group."""
+    rank, store, goes_on = start_reconfigurable(4)
+    assert rank == 3 or goes_on(1, [1, 2, 0])
     store.set(f"process {rank}", str(os.getpid()))
-    assert rank > 2 or goes_on(1, [0, 1, 2])
-    if rank == 2:
-        ranks.tell("configured")
-    ranks.hear("configured")
-    if rank == 0:
-        os.kill(int(store.get("process 2")), signal.SIGSTOP)
-    assert rank > 1 or goes_on(2, [0, 1])
-    if rank == 0:
-        os.kill(int(store.get("process 2")), signal.SIGCONT)
+    if rank in (1, 2):
+        ranks.hear("gone on")
+        with pytest.raises(RuntimeError):
+            dist.all_reduce(torch.full([1], 100.0))
+    else:
+        frozen = [int(store.get(f"process {each}")) for each in (1, 2) if rank == 0]
+        for process in frozen:
+            os.kill(process, signal.SIGSTOP)
+        assert rank == 3 or goes_on(2, [0])
+        assert goes_on(3, [3, 0])
+        for process in frozen:
+            os.kill(process, signal.SIGCONT)
         ranks.tell("gone on")
-    ranks.hear("gone on")
-    for uuid in (3, 4):
-        assert rank < 2 or not goes_on(uuid, [2, 3, 4])
-    assert goes_on(5, [4, 3, 2, 1, 0])
+        for _ in range(20):
+            dist.all_reduce(total := torch.ones(1))
+            assert total == 2
+    assert goes_on(4, [3, 2, 1, 0])
 
 
 @needs("_reconfigure")
-def test_only_one_side_can_reconfigure_until_both_meet_again():
-    ranks.run(reconfigure_on_both_sides, 5)
+def test_reconfiguring_obeys_the_coordinator_and_shuts_the_old_group_out():
+    ranks.run(reconfigure_without_frozen_ranks, 4)
 
 
-def reconfigure_beside_a_seasoned_spare():
-    rank, _, goes_on = start_reconfigurable(4)
-    dist.barrier(dist.new_group())
-    for uuid in (101, 102, 103):
-        assert rank < 3 or goes_on(uuid, [3])
-    assert rank == 3 or goes_on(1, [0, 1, 2])
-    assert rank > 1 or goes_on(2, [0, 1])
+def reconfigure_unlike(uuid, members):
+    """Rank 1 is in, or asks for, another configuration than rank 0, in which it sums."""
+    rank, store, goes_on = start_reconfigurable(2)
+    handles = [store.get(f"handle {each}").decode() for each in range(2)]
+    assert goes_on(1, [0, 1])
+    total = torch.ones(1)
     if rank == 0:
-        ranks.tell("gone on")
-    ranks.hear("gone on")
-    assert rank < 2 or not goes_on(3, [2, 3])
-    assert goes_on(4, [0, 1, 2, 3])
+        ranks.hear("configured")
+        assert goes_on(5, [0])
+    ranks.tell("configured")
+    with pytest.raises(RuntimeError):
+        if rank == 0:
+            dist._reconfigure(uuid, handles, timeout=timedelta(seconds=2)).wait()
+        elif members:
+            dist._reconfigure(2, [handles[each] for each in members], timeout=timedelta(seconds=2)).wait()
+        dist.all_reduce(total)
+    assert total == 1
+    ranks.tell(f"refused {rank}")
+    ranks.hear(f"refused {1 - rank}")
+    assert goes_on(9, [0, 1])
 
 
 @needs("_reconfigure")
-def test_a_spares_own_history_gives_an_excluded_rank_no_quorum():
-    ranks.run(reconfigure_beside_a_seasoned_spare, 4)
+@pytest.mark.parametrize("uuid, members", [(2, None), (1, None), (3, [0, 1]), (2, [1, 0])])
+def test_a_rank_of_another_configuration_feeds_no_sum(uuid, members):
+    ranks.run(reconfigure_unlike, 2, uuid, members)
 
 
 def return_after_a_merge():
@@ -267,15 +294,14 @@ def test_a_rank_may_come_back_after_the_others_have_joined_spares():
 
 def reconfigure_in_halves():
     rank, _, goes_on = start_reconfigurable(4)
+    dist.barrier(dist.new_group())
     assert goes_on(1, [0, 1, 2, 3])
-    successes = torch.tensor(int(goes_on(2, [0, 1] if rank < 2 else [2, 3])))
+    assert goes_on(2, [0, 1] if rank < 2 else [2, 3])
     assert goes_on(3, [0, 1, 2, 3])
-    dist.all_reduce(successes)
-    assert successes <= 2
 
 
 @needs("_reconfigure")
-def test_two_coordinators_cannot_reconfigure_both_halves():
+def test_a_coordinator_may_part_a_group_and_the_halves_stay_apart():
     ranks.run(reconfigure_in_halves, 4)
 
 

@@ -8,7 +8,6 @@
 
 #include "batch.h"
 #include "changing.h"
-#include "configurations.h"
 
 namespace taketurns::pytorch {
 
@@ -52,6 +51,10 @@ class Backend final : public c10d::Backend {
 #endif
   void setSequenceNumberForGroup() override {}
   uint64_t getSequenceNumberForGroup() override { return collectives_; }
+  /// torchft asks this before it commits a step.
+  c10d::ErrorType getError() override {
+    return group_->has_failed() ? c10d::ErrorType::COMM_ERROR : c10d::ErrorType::SUCCESS;
+  }
   void abort() override;
   void shutdown() override;
   /// The calls that a thread makes between these two become one Batch. Each begins at once.
@@ -110,7 +113,6 @@ class Backend final : public c10d::Backend {
   std::shared_ptr<SharedGroup> group_;
   std::shared_ptr<GroupEndpoint> reconfigurable_endpoint_;  // Its handle names it, so it outlives the groups.
   std::string reconfigurable_addresses_;
-  Configurations configurations_;
   c10::intrusive_ptr<Options> options_;
   std::atomic<uint64_t> collectives_ = 0;
   std::mutex batches_mutex_;

@@ -35,6 +35,17 @@ c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const Change& cha
 
 #ifdef C10D_BACKEND_HAS_RECONFIGURE
 
+/// Returns once all of the group's ranks have come, or else leaves it and throws.
+static void await_all_in(const std::shared_ptr<SharedGroup>& group) {
+  auto leaving = c10::make_scope_exit([&] { abandon(group); });
+  std::optional<Operation> meeting;
+  group->call({}, [&](Group& ranks) { meeting = ranks.barrier(); });
+  group->wait([&](Duration slice) { return meeting.value().wait_for(slice); }, kForever);
+  const std::optional<Error> error = meeting->error();
+  TORCH_CHECK_WITH(DistBackendError, !error, "taketurns: ", error->what());
+  leaving.release();
+}
+
 void Backend::await_reconfiguring(int rank, int size, std::string addresses) {
   group_->abort("it takes no calls before reconfigure()");
   reconfigurable_endpoint_ = group_->endpoint();
@@ -51,6 +62,7 @@ c10d::ReconfigureHandle Backend::get_reconfigure_handle() const {
   return c10::str(reconfigurable_addresses_, '/', kOwnNumber);
 }
 
+// The coordinator holds the quorum, so any list is obeyed. Only ranks that were given the same list and uuid meet.
 Backend::Result Backend::reconfigure(const c10d::ReconfigureOptions& request) {
   TORCH_CHECK(!group_->is_inherited(), "taketurns: a process group cannot be used in a forked child");
   using Handles = std::vector<c10d::ReconfigureHandle>;
@@ -78,7 +90,7 @@ Backend::Result Backend::reconfigure(const c10d::ReconfigureOptions& request) {
   group_->abort("it is being reconfigured");
   const std::shared_ptr<SharedGroup> next = SharedGroup::open(group_->id(), reconfigurable_endpoint_, options);
   const auto restore = c10::make_scope_exit([&] { group_->set_timeout(timeout); });
-  configurations_.enter(next, handles);
+  await_all_in(next);
   abandon(std::exchange(group_, next));
   rank_ = options.rank;
   size_ = static_cast<int>(handles.size());

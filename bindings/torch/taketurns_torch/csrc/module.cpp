@@ -98,9 +98,9 @@ std::unique_ptr<Carrier> carry(const c10::intrusive_ptr<Backend>& backend) {
 }
 
 std::unique_ptr<Carrier> change(SharedGroup& last, std::vector<int> excluded, int newcomers,
-                                std::optional<double> patience, bool ends_other_groups,
+                                std::optional<double> patience, std::optional<int> anchor, bool ends_other_groups,
                                 const py::function& release_gloo) {
-  const ChangeOptions options{std::move(excluded), newcomers, patience ? from_seconds(*patience) : kForever};
+  const ChangeOptions options{std::move(excluded), newcomers, patience ? from_seconds(*patience) : kForever, anchor};
   const auto release = [&](bool has_fault) {
     const py::gil_scoped_acquire gil;
     python::call(release_gloo, has_fault);
