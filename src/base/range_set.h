@@ -1,9 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <cassert>
 #include <cstdint>
 #include <vector>
+
+#include "base/ensure.h"
 
 namespace taketurns {
 
@@ -46,7 +47,7 @@ class RangeSet {
   /// The numbers must all lie in one range.
   void erase(uint64_t begin, uint64_t end) {
     const auto range = std::ranges::upper_bound(ranges_, begin, {}, &Range::end);
-    assert(range != ranges_.end() && range->begin <= begin && end <= range->end);
+    ensure(range != ranges_.end() && range->begin <= begin && end <= range->end, "the numbers to erase are in the set");
     if (range->begin < begin && end < range->end) {
       const auto lower = ranges_.insert(range, {range->begin, begin});
       (lower + 1)->begin = end;

@@ -1,5 +1,7 @@
 #include "context/open_task.h"
 
+#include <cassert>
+
 #include "base/despite_exceptions.h"
 #include "base/flagged_lines.h"
 #include "base/prefetch.h"

@@ -1,7 +1,8 @@
 #include "dealing/dealt_receiver.h"
 
 #include <algorithm>
-#include <cassert>
+
+#include "base/ensure.h"
 
 namespace taketurns {
 namespace {
@@ -177,7 +178,7 @@ void DealtReceiver::commit_first(uint64_t messages) {
 std::optional<Message> DealtReceiver::receive() {
   if (!is_dealing()) {
     std::optional<Message> message = repeats_ == 0 ? receive_first() : std::nullopt;
-    assert(!message || !buffers_.empty());
+    ensure(!message || !buffers_.empty(), "each message has a posted buffer");
     if (message) buffers_.pop_front();
     return message;
   }

@@ -1,6 +1,6 @@
 #include "durable/ledger.h"
 
-#include <cassert>
+#include "base/ensure.h"
 
 namespace taketurns {
 
@@ -10,7 +10,7 @@ Ledger::Ledger(Disk& disk, std::string_view stream, std::string_view role, const
       resumed(stream, resume_from, *this, role == "receiver" ? &disk : nullptr, read_timeout) {}
 
 void Ledger::save(const Cursor& place, bool finished, const Fence& fence) {
-  assert(!finished || place.ended);
+  ensure(!finished || place.ended, "a finished stream has ended");
   const Credentials& own = fence.credentials();
   has_unsaved_forgetting_ = false;
   CursorFile::save({.cursor = place,

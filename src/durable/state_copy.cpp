@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cassert>
-
+#include "base/ensure.h"
 #include "durable/digest.h"
 #include "wire/packet.h"
 
@@ -75,7 +74,7 @@ std::vector<std::byte> write_copy(std::string_view file, const StateCopy& copy) 
   Encoder body{std::span(block).subspan(kBodyOffset)};
   body(ByteSpan(state).first(fields.size()), copy.places.size());
   for (const Cursor& place : copy.places) body(place);
-  assert(fields.ok() && body.ok());
+  ensure(fields.ok() && body.ok(), "a state fits its file");
   block.resize(kBodyOffset + body.size());
   const uint64_t header_sum = header_checksum(file, block);
   const uint64_t body_sum = extend_crc(header_sum, ByteSpan(block).subspan(kBodyOffset));

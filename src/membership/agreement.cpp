@@ -1,6 +1,7 @@
 #include "membership/agreement.h"
 
 #include <algorithm>
+#include <cassert>
 
 namespace taketurns::collective {
 namespace {

@@ -1,5 +1,7 @@
 #include "path/rail_set.h"
 
+#include <cassert>
+
 #include "base/nic_rate.h"
 #include "path/rail_plan.h"
 

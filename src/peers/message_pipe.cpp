@@ -1,7 +1,9 @@
 #include "peers/message_pipe.h"
 
+#include <cassert>
 #include <utility>
 
+#include "base/ensure.h"
 #include "context/notes.h"
 
 namespace taketurns {
@@ -22,7 +24,7 @@ void MessagePipe::push(ByteSpan message) {
 }
 
 Blob MessagePipe::write(NoteHeader header, bool with_pieces) {
-  assert(oldest_ <= next_ && next_ <= end());
+  ensure(oldest_ <= next_ && next_ <= end(), "a pipe sends what it holds");
   header.received = received_;
   header.oldest = oldest_;
   header.first = next_;

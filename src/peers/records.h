@@ -1,10 +1,10 @@
 // What the monitors of two endpoints send each other. A note is a NoteHeader, and then a greeting or any Pieces.
 #pragma once
 
-#include <cassert>
 #include <optional>
 #include <vector>
 
+#include "base/ensure.h"
 #include "wire/codec.h"
 
 namespace taketurns {
@@ -92,7 +92,7 @@ void append_record(Blob& bytes, const Record& record, size_t text = 0) {
   bytes.resize(start + 2 * sizeof record + text);
   Encoder output{std::span(bytes).subspan(start)};
   output(record);
-  assert(output.ok());
+  ensure(output.ok(), "a record fits its buffer");
   bytes.resize(start + output.size());
 }
 

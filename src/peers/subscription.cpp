@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/despite_exceptions.h"
+#include "base/ensure.h"
 #include "peers/peer_monitor.h"
 
 namespace taketurns {
@@ -30,7 +31,7 @@ void Subscription::change(int member, Action action) {
   PeerMonitor::Peer& peer = monitor_.peer_of(cards_[member].id);
   const auto interest = std::ranges::find_if(
       peer.interests, [&](const PeerMonitor::Interest& each) { return each.owner == this && each.member == member; });
-  assert(interest != peer.interests.end());
+  ensure(interest != peer.interests.end(), "a subscription knows its peer");
   action(peer, *interest);
 }
 

@@ -1,6 +1,7 @@
 #include "platform/meter.h"
 
 #include <algorithm>
+#include <cassert>
 #include <utility>
 
 #include "base/despite_exceptions.h"

@@ -6,6 +6,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/ensure.h"
+
 // Every atomic access here is sequentially consistent. An end stores its position and then loads the peer's flag, while
 // the peer stores that flag and then loads the position. So at least one sees the other's store, and no wake is missed.
 
@@ -36,7 +38,7 @@ bool RingWriter::write(const LinkRecord& record) {
     std::memcpy(ahead().data(), &skip, sizeof skip);
     position_ += ahead().size();
   }
-  assert(position_ + size - peer_position_ <= memory_.size());
+  ensure(position_ + size - peer_position_ <= memory_.size(), "a record overwrites none that is unread");
   const Prefix prefix{record.header, static_cast<uint32_t>(record.payload.size())};
   std::memcpy(ahead().data(), &prefix, sizeof prefix);
   copier_.copy(record.payload, ahead().data() + sizeof prefix);
@@ -66,7 +68,7 @@ std::optional<LinkRecord> RingReader::peek() {
 }
 
 bool RingReader::consume() {
-  assert(peeked_size_ > 0);
+  ensure(peeked_size_ > 0, "a record is read before it is consumed");
   control_.consumed = position_ += std::exchange(peeked_size_, 0);
   return take(control_.writer_sleeps);
 }

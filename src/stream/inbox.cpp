@@ -3,6 +3,7 @@
 #include <cassert>
 
 #include "base/despite_exceptions.h"
+#include "base/ensure.h"
 #include "stream/inbox_table.h"
 
 namespace taketurns {
@@ -220,14 +221,16 @@ void Inbox::on_fragment(uint64_t message, const DataHeader& header, ByteSpan byt
 }
 
 void Inbox::assert_invariants() const {
-  assert(acknowledged_.messages <= committed_.messages && committed_.messages <= committing_.messages);
-  assert(is_over() || committing_.messages + uncommitted_.size() == reassembly_.handed_over().messages);
+  ensure(acknowledged_.messages <= committed_.messages && committed_.messages <= committing_.messages,
+         "only what is committed is acknowledged");
+  ensure(is_over() || committing_.messages + uncommitted_.size() == reassembly_.handed_over().messages,
+         "each message that was handed over awaits its commit");
   assert(session_ != nullptr || !(answer_accepted_ || status_owed_));
 }
 
 std::optional<Status> Inbox::take_status() {
   if (!std::exchange(status_owed_, false)) return std::nullopt;
-  assert(answer_accepted_);
+  ensure(answer_accepted_, "a sender is accepted before it is answered");
   assert_invariants();
   announced_ = reassembly_.credit();
   const Duration unheard = context_.clock.awake() - last_arrival_;

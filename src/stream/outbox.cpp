@@ -5,6 +5,7 @@
 #include <cassert>
 
 #include "base/despite_exceptions.h"
+#include "base/ensure.h"
 #include "stream/stream_flow.h"
 
 namespace taketurns {
@@ -224,12 +225,14 @@ void Outbox::on_queue_changed() {
 }
 
 void Outbox::assert_invariants() const {
-  assert(queue_.base().messages <= queue_.digested() && queue_.digested() <= queue_.end().messages);
+  ensure(queue_.base().messages <= queue_.digested() && queue_.digested() <= queue_.end().messages,
+         "only queued messages are digested");
   assert(!seek_request_ || (durability_ && queue_.base() == queue_.end() && !is_verified()));
   assert(has_answer() || (verified_commit_ == Cursor{} && credit_ == Credit{}));
   // Nobody is told of an acknowledgement before it is saved.
-  assert(!durability_ ||
-         std::max(acknowledged_.bytes, reported_commit_.bytes) <= std::max(saved().bytes, ledger().former_bytes()));
+  ensure(!durability_ ||
+             std::max(acknowledged_.bytes, reported_commit_.bytes) <= std::max(saved().bytes, ledger().former_bytes()),
+         "an acknowledgement is saved before it is told");
 }
 
 void Outbox::report_to_burst() {

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <cassert>
+
+#include "base/ensure.h"
 #include "base/flagged_lines.h"
 #include "base/streaming_copy.h"
 
@@ -188,7 +191,7 @@ void Reassembly::add(uint64_t message, const DataHeader& header, ByteSpan bytes)
       (places_lines_ && !is_whole_lines(header.offset, end, partial.buffer))) {
     throw Error(ErrorCode::incompatible, "a fragment does not fit its message");
   }
-  assert(!is_reserved(message, header.offset, bytes.size()));
+  ensure(!is_reserved(message, header.offset, bytes.size()), "two fragments never go to one place");
   std::byte* place = partial.buffer.data() + header.offset;
   if (place != bytes.data() && places_lines_ && !partial.storage) {
     store_lines(partial, header.offset, bytes);

@@ -1,7 +1,8 @@
 #include "stream/send_queue.h"
 
 #include <algorithm>
-#include <cassert>
+
+#include "base/ensure.h"
 
 namespace taketurns {
 namespace {
@@ -95,8 +96,9 @@ bool SendQueue::take(const Fragment& fragment, bool is_for_task) {
     return false;
   }
   const size_t length = bytes_of(next_.message).size();
-  assert(fragment.message == next_.message && fragment.offset == next_.offset &&
-         fragment.length <= length - next_.offset);
+  ensure(
+      fragment.message == next_.message && fragment.offset == next_.offset && fragment.length <= length - next_.offset,
+      "fragments are taken in order");
   next_.offset += fragment.length;
   if (next_.offset == length) next_ = {next_.message + 1};
   if (digested_ >= next_) return false;
@@ -161,7 +163,7 @@ void SendQueue::drop_needless_losses() {
 void SendQueue::count_as_received(const Fragment& fragment) {
   // A stream that fails drops its queue while packets are still in flight.
   if (fragment.message - base_.messages >= messages_.size()) return;
-  assert(fragment.length <= at(fragment.message).unreceived);
+  ensure(fragment.length <= at(fragment.message).unreceived, "no byte is received twice");
   at(fragment.message).unreceived -= fragment.length;
   unreceived_ -= Bytes(fragment.length);
   received_ += Bytes(fragment.length);

@@ -34,6 +34,15 @@ class SharedRing : public testing::Test {
   RingReader reader_{control_, memory_};
 };
 
+TEST_F(SharedRing, NeverOverwritesAnUnreadRecordEvenInARelease) {
+  const auto write_without_asking = [&] {
+    for (size_t size = 0; size <= kSize; size += 1000)
+      writer_.write({{.kind = LinkRecord::Kind::data, .message = size}, std::span(source_).first(1000)});
+  };
+  EXPECT_THROW(write_without_asking(), std::logic_error);
+  EXPECT_EQ(reader_.peek().value_or(LinkRecord{{.message = 1}, {}}).header.message, 0);
+}
+
 TEST_F(SharedRing, CarriesRecordsInOrderBetweenThreads) {
   constexpr uint64_t kCount = 5000;
   const std::jthread writing([&] {
