@@ -1,0 +1,123 @@
+#!/usr/bin/env python3
+"""Plays periodic jobs between real machines, whose clocks must agree within a few hundredths of a second.
+
+Start it on every host with the same arguments, but for --index. Each writes one file for each run, for report.py.
+A run is CASE:TRANSPORT:SEED. The transport is a policy, cubic or bbr, and @FOLDER takes the library from that folder.
+The cases are in cases.py.
+"""
+
+import argparse
+import json
+import os
+import resource
+import sched
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import IO
+
+from cases import OUTAGE, Job, make_case
+
+JOINING = 4.0  # A job's processes start so many seconds before its first call, or with the run.
+FIRST_PORT = 2000
+PORTS_OF_A_RUN = 200
+PORTS_OF_A_JOB = 8  # one for each of its ranks on a host
+
+
+@dataclass
+class Rank:
+    job: int
+    rank: int
+    command: list[str]
+    variables: dict[str, str]
+    output: IO[str] = field(default_factory=lambda: tempfile.TemporaryFile("w+"))
+    process: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        self.process = subprocess.Popen(self.command, env=self.variables, stdout=self.output, stderr=self.output)
+
+    def signal(self, number: int) -> None:
+        if self.process:
+            self.process.send_signal(number)
+
+    def end(self, start: float) -> dict[str, object]:
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+        self.output.seek(0)
+        lines = self.output.read().splitlines()
+        calls = [[round(float(word) - start, 5) for word in line.split()] for line in lines if line[:1].isdigit()]
+        errors = [line for line in lines if not line[:1].isdigit()]
+        return {"job": self.job, "rank": self.rank, "calls": calls, "errors": errors}
+
+
+def ticks() -> tuple[int, int]:
+    """The host's stolen time, and all its time."""
+    times = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    return times[-1], sum(times)
+
+
+def processor_time() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
+def members_of(job: Job, addresses: list[str], port: int) -> list[str]:
+    return [f"{addresses[host]}:{port + job.hosts[:rank].count(host)}" for rank, host in enumerate(job.hosts)]
+
+
+def play(options: argparse.Namespace, addresses: list[str], number: int, start: float) -> float:
+    """Plays one run, whose time 0 is `start` on the monotonic clock. Returns its length."""
+    name, contender, seed = options.runs[number].split(":")
+    transport, _, library = contender.partition("@")
+    case = make_case(name, int(seed), len(addresses), options.mbit * 125_000)
+    variables = os.environ | {"LD_LIBRARY_PATH": f"{library}:{os.environ.get('LD_LIBRARY_PATH', '')}"}
+    events = sched.scheduler()
+    ranks = []
+    for index, job in enumerate(case.jobs):
+        members = members_of(job, addresses, FIRST_PORT + number % 64 * PORTS_OF_A_RUN + index * PORTS_OF_A_JOB)
+        for place in (place for place, host in enumerate(job.hosts) if host == options.index):
+            command = [options.job, "--transport", transport, "--rank", place, "--bytes", job.size, "--compute"]
+            command += [job.compute, "--iterations", 10**6, "--start", start + job.start, "--seed", index]
+            rank = Rank(index, place, [*map(str, command), "--members", *members], variables)
+            ranks.append(rank)
+            events.enterabs(start + (job.start if len(case.jobs) > 1 else 0) - JOINING, 0, rank.start)
+            dies = job.first_dies if place == 0 and job.first_dies else min(job.end, case.length)
+            events.enterabs(start + dies, 0, rank.signal, (signal.SIGKILL,))
+            if frozen := case.frozen.get(options.index):
+                events.enterabs(start + frozen, 0, rank.signal, (signal.SIGSTOP,))
+                events.enterabs(start + frozen + OUTAGE, 0, rank.signal, (signal.SIGCONT,))
+    (stolen, total), used = ticks(), processor_time()
+    try:
+        events.run()
+    finally:
+        results = [rank.end(start) for rank in ranks]
+    record = {"run": options.runs[number], "hosts": len(addresses), "mbit": options.mbit, "ranks": results}
+    record |= {"stolen": (ticks()[0] - stolen) / (ticks()[1] - total), "processor": processor_time() - used}
+    (options.out / f"{options.start:.0f}-{number:03}-{options.index}.json").write_text(json.dumps(record))
+    return case.length
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--hosts", required=True, help="their names, with commas between them")
+    parser.add_argument("--index", type=int, required=True, help="this host's place among them")
+    parser.add_argument("--mbit", type=float, required=True, help="the rate of each host's link")
+    parser.add_argument("--start", type=float, required=True, help="when to begin, in seconds since 1970")
+    parser.add_argument("--job", required=True, help="the program noisy_job, of bench/noisy_path")
+    parser.add_argument("--out", type=Path, required=True, help="a folder for the records")
+    parser.add_argument("runs", nargs="+")
+    options = parser.parse_args()
+    addresses = [socket.gethostbyname(host) for host in options.hosts.split(",")]
+    start = options.start
+    for number in range(len(options.runs)):
+        start += JOINING + 1
+        start += play(options, addresses, number, start - time.time() + time.monotonic())
+
+
+if __name__ == "__main__":
+    main()
