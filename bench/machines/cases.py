@@ -1,15 +1,15 @@
 """The jobs that play.py runs on many machines. Every host derives the same ones from a case's name and seed."""
 
+import math
 import random
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 
 LOAD = 0.85  # of each host's link
-BURST = 0.12  # an equal job's time on the link, in seconds
 JOBS_ON_A_HOST = 3
-LENGTH = 32.0
-FAULTS_BEGIN = 20.0
-OUTAGE = 3.0
+PERIODS = 60  # A run lasts for so many of an equal job's iterations alone,
+BETWEEN_FAULTS = 30  # and faults come this many apart.
+OUTAGE = 3.0  # in seconds
 
 
 @dataclass(frozen=True)
@@ -20,7 +20,7 @@ class Job:
     size: int  # the bytes of each sum
     compute: float
     start: float
-    end: float = LENGTH  # All ranks are killed then,
+    end: float = math.inf  # All ranks are killed then,
     first_dies: float | None = None  # and rank 0 at this time.
 
     def limit(self, rate: float) -> float:
@@ -32,7 +32,7 @@ class Job:
 @dataclass(frozen=True)
 class Case:
     jobs: list[Job]
-    length: float = LENGTH
+    length: float
     frozen: dict[int, float] = field(default_factory=dict)  # These hosts' processes stop then, for an OUTAGE.
 
 
@@ -40,11 +40,16 @@ class Case:
 class Cluster:
     hosts: int
     rate: float  # of each host, in bytes a second
+    burst: float  # an equal job's time on the link, in seconds
     draw: random.Random
+
+    @property
+    def period(self) -> float:
+        return JOBS_ON_A_HOST * self.burst / LOAD
 
     def job(self, hosts: list[int], burst: float, period: float) -> Job:
         size = round(burst * self.rate * len(hosts) / (2 * (len(hosts) - 1)) / 4) * 4
-        return Job(tuple(hosts), size, period - burst, start=self.draw.uniform(0, BURST / 2))
+        return Job(tuple(hosts), size, period - burst, start=self.draw.uniform(0, self.burst / 2))
 
     def rings(self, width: int) -> list[list[int]]:
         """Deals all hosts into rings at random."""
@@ -53,35 +58,37 @@ class Cluster:
         return [order[ring::count] for ring in range(count)]
 
     def equal(self, width: int, layers: int = JOBS_ON_A_HOST) -> Case:
-        period = JOBS_ON_A_HOST * BURST / LOAD
-        return Case([self.job(ring, BURST, period) for _ in range(layers) for ring in self.rings(width)])
+        jobs = [self.job(ring, self.burst, self.period) for _ in range(layers) for ring in self.rings(width)]
+        return Case(jobs, (PERIODS if layers > 1 else PERIODS / 5) * self.period)
 
     def uneven(self) -> Case:
         jobs = []
         for width, part in ((8, 0.2), (16, 0.3), (32, 0.5)):
             for ring in self.rings(width):
-                period = self.draw.uniform(0.3, 0.8)
+                period = self.period * self.draw.uniform(0.7, 1.9)
                 jobs.append(self.job(ring, LOAD * part * period, period))
-        return Case(jobs)
+        return Case(jobs, PERIODS * self.period)
 
     def faults(self) -> Case:
-        """A rank dies, a host freezes, and half of the jobs start again together, FAULTS_BEGIN apart."""
-        length = 4 * FAULTS_BEGIN
-        jobs = [replace(job, end=length) for job in self.equal(8).jobs]
-        jobs.append(replace(jobs[0], start=FAULTS_BEGIN + OUTAGE))
-        jobs[0] = replace(jobs[0], first_dies=FAULTS_BEGIN, end=FAULTS_BEGIN + OUTAGE)
+        """A rank dies, a host freezes, and half of the jobs start again together."""
+        gap = BETWEEN_FAULTS * self.period
+        jobs = self.equal(8).jobs
+        jobs.append(replace(jobs[0], start=gap + OUTAGE))
+        jobs[0] = replace(jobs[0], first_dies=gap, end=gap + OUTAGE)
         for index in self.draw.sample(range(1, len(jobs)), len(jobs) // 2):
-            jobs.append(replace(jobs[index], start=3 * FAULTS_BEGIN + 1))
-            jobs[index] = replace(jobs[index], end=3 * FAULTS_BEGIN)
-        return Case(jobs, length, {self.draw.randrange(self.hosts): 2 * FAULTS_BEGIN})
+            jobs.append(replace(jobs[index], start=3 * gap + 1))
+            jobs[index] = replace(jobs[index], end=3 * gap)
+        return Case(jobs, 4 * gap, {self.draw.randrange(self.hosts): 2 * gap})
 
     def crowd(self, size: int) -> Case:
         """One job with eight ranks on each host."""
-        return Case([Job(tuple(host for host in range(self.hosts) for _ in range(8)), size, compute=0.5, start=12)])
+        hosts = tuple(host for host in range(self.hosts) for _ in range(8))
+        return Case([Job(hosts, size, compute=0.5, start=12)], length=40)
 
 
 CASES: dict[str, Callable[[Cluster], Case]] = {
-    "lone": lambda cluster: replace(cluster.equal(cluster.hosts, layers=1), length=12),
+    "lone-all": lambda cluster: cluster.equal(cluster.hosts, layers=1),
+    "lone-8": lambda cluster: cluster.equal(8, layers=1),
     "equal-all": lambda cluster: cluster.equal(cluster.hosts),
     "equal-8": lambda cluster: cluster.equal(8),
     "uneven": Cluster.uneven,
@@ -91,5 +98,5 @@ CASES: dict[str, Callable[[Cluster], Case]] = {
 }
 
 
-def make_case(name: str, seed: int, hosts: int, rate: float) -> Case:
-    return CASES[name](Cluster(hosts, rate, random.Random(seed)))
+def make_case(name: str, seed: int, hosts: int, rate: float, burst: float) -> Case:
+    return CASES[name](Cluster(hosts, rate, burst, random.Random(seed)))

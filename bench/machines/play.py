@@ -74,7 +74,7 @@ def play(options: argparse.Namespace, addresses: list[str], number: int, start: 
     """Plays one run, whose time 0 is `start` on the monotonic clock. Returns its length."""
     name, contender, seed = options.runs[number].split(":")
     transport, _, library = contender.partition("@")
-    case = make_case(name, int(seed), len(addresses), options.mbit * 125_000)
+    case = make_case(name, int(seed), len(addresses), options.mbit * 125_000, options.burst)
     variables = os.environ | {"LD_LIBRARY_PATH": f"{library}:{os.environ.get('LD_LIBRARY_PATH', '')}"}
     events = sched.scheduler()
     ranks = []
@@ -96,7 +96,8 @@ def play(options: argparse.Namespace, addresses: list[str], number: int, start: 
         events.run()
     finally:
         results = [rank.end(start) for rank in ranks]
-    record = {"run": options.runs[number], "hosts": len(addresses), "mbit": options.mbit, "ranks": results}
+    record = {"run": options.runs[number], "hosts": len(addresses), "mbit": options.mbit, "burst": options.burst}
+    record |= {"ranks": results}
     record |= {"stolen": (ticks()[0] - stolen) / (ticks()[1] - total), "processor": processor_time() - used}
     (options.out / f"{options.start:.0f}-{number:03}-{options.index}.json").write_text(json.dumps(record))
     return case.length
@@ -107,6 +108,7 @@ def main() -> None:
     parser.add_argument("--hosts", required=True, help="their names, with commas between them")
     parser.add_argument("--index", type=int, required=True, help="this host's place among them")
     parser.add_argument("--mbit", type=float, required=True, help="the rate of each host's link")
+    parser.add_argument("--burst", type=float, default=0.3, help="an equal job's time on the link, in seconds")
     parser.add_argument("--start", type=float, required=True, help="when to begin, in seconds since 1970")
     parser.add_argument("--job", required=True, help="the program noisy_job, of bench/noisy_path")
     parser.add_argument("--out", type=Path, required=True, help="a folder for the records")

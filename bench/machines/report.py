@@ -47,7 +47,7 @@ def quantile(values: list[float], part: float) -> float:
 def describe(records: list[Record], options: argparse.Namespace) -> str:
     name, _, seed = records[0]["run"].split(":")
     rate = records[0]["mbit"] * 125_000
-    case = make_case(name, int(seed), records[0]["hosts"], rate)
+    case = make_case(name, int(seed), records[0]["hosts"], rate, records[0]["burst"])
     ranks = [rank for record in records for rank in record["ranks"]]
     calls = [
         call
