@@ -33,6 +33,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [the-loop](the-loop.md) | Cure the loop's faults at their causes: keep its own swings out of the noise, and its fictions out of the share. | A patch |
 | [wide-jobs](wide-jobs.md) | Bring the floor late, keep the age of reports out of the lead, and do not take hashed paths for noise. | A patch |
 | [law-between-machines](law-between-machines.md) | Whether that law takes turns between real machines, and where the time goes. | Measured |
+| [many-jobs-on-many-machines](many-jobs-on-many-machines.md) | Whether wide rings take turns on 32 machines, also under faults, and where the time goes. | Measured |
 | [merged-price-law](merged-price-law.md) | Use one curve for all rates, learn the buffer, and wrap the law in its guard. | Stands |
 | [one-price](one-price.md) | What each flow estimated by itself set its share, at true rates and in long bursts. | Stands |
 | [late-floor](late-floor.md) | Why the price law misses its targets, and a patch for long bursts, crowds and overload. | Partly merged |

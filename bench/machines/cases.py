@@ -70,7 +70,10 @@ class Cluster:
         return Case(jobs, PERIODS * self.period)
 
     def faults(self) -> Case:
-        """A rank dies, a host freezes, and half of the jobs start again together."""
+        """A rank dies, a host freezes, and half of the jobs start again together.
+
+        The time of a fourth fault is left free, for cutting a host off by other means.
+        """
         gap = BETWEEN_FAULTS * self.period
         jobs = self.equal(8).jobs
         jobs.append(replace(jobs[0], start=gap + OUTAGE))
@@ -78,7 +81,7 @@ class Cluster:
         for index in self.draw.sample(range(1, len(jobs)), len(jobs) // 2):
             jobs.append(replace(jobs[index], start=3 * gap + 1))
             jobs[index] = replace(jobs[index], end=3 * gap)
-        return Case(jobs, 4 * gap, {self.draw.randrange(self.hosts): 2 * gap})
+        return Case(jobs, 5 * gap, {self.draw.randrange(self.hosts): 2 * gap})
 
     def crowd(self, size: int) -> Case:
         """One job with eight ranks on each host."""

@@ -14,11 +14,9 @@ import sched
 import signal
 import socket
 import subprocess
-import tempfile
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
-from typing import IO
 
 from cases import OUTAGE, Job, make_case
 
@@ -34,11 +32,12 @@ class Rank:
     rank: int
     command: list[str]
     variables: dict[str, str]
-    output: IO[str] = field(default_factory=lambda: tempfile.TemporaryFile("w+"))
+    output: Path
     process: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
-        self.process = subprocess.Popen(self.command, env=self.variables, stdout=self.output, stderr=self.output)
+        with self.output.open("w") as output:
+            self.process = subprocess.Popen(self.command, env=self.variables, stdout=output, stderr=output)
 
     def signal(self, number: int) -> None:
         if self.process:
@@ -48,8 +47,8 @@ class Rank:
         if self.process:
             self.process.kill()
             self.process.wait()
-        self.output.seek(0)
-        lines = self.output.read().splitlines()
+        lines = self.output.read_text().splitlines() if self.process else []
+        self.output.unlink(missing_ok=True)
         calls = [[round(float(word) - start, 5) for word in line.split()] for line in lines if line[:1].isdigit()]
         errors = [line for line in lines if not line[:1].isdigit()]
         return {"job": self.job, "rank": self.rank, "calls": calls, "errors": errors}
@@ -83,7 +82,8 @@ def play(options: argparse.Namespace, addresses: list[str], number: int, start: 
         for place in (place for place, host in enumerate(job.hosts) if host == options.index):
             command = [options.job, "--transport", transport, "--rank", place, "--bytes", job.size, "--compute"]
             command += [job.compute, "--iterations", 10**6, "--start", start + job.start, "--seed", index]
-            rank = Rank(index, place, [*map(str, command), "--members", *members], variables)
+            output = options.out / f"{options.index}-{index}-{place}.txt"
+            rank = Rank(index, place, [*map(str, command), "--members", *members], variables, output)
             ranks.append(rank)
             events.enterabs(start + (job.start if len(case.jobs) > 1 else 0) - JOINING, 0, rank.start)
             dies = job.first_dies if place == 0 and job.first_dies else min(job.end, case.length)
