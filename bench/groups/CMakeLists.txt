@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-foreach(program simulated_group mixed_plans)
+foreach(program simulated_group mixed_plans wide_jobs)
   add_executable(${program} ${program}.cpp)
   target_include_directories(${program} PRIVATE ${test_folders})
   target_link_libraries(${program} PRIVATE taketurns_collective taketurns_sim CLI11::CLI11)

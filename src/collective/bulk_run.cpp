@@ -35,6 +35,7 @@ BulkRun::BulkRun(const BulkPlan& plan, ReduceKernel kernel, const EagerExchange:
     ++unfinished_sends_;
     if (!topology.is_remote(step.peer)) continue;
     ++unfinished_remote_sends_;
+    remote_bytes_ += Bytes(step.size);
     if (budget_ == BulkPlan::kNoBudget) continue;
     ++waits;
     unbudgeted_.push_back(number);
@@ -55,21 +56,23 @@ BulkRun::BulkRun(const BulkPlan& plan, ReduceKernel kernel, const EagerExchange:
 void BulkRun::divide_bid(const BulkPlan& plan) {
   struct Load {
     double first_chunk;
+    size_t rivals;  // It divides a bid with the flows that have the same.
     double bytes = 0;
   };
   std::map<int, Load> loads;
-  std::array<double, 2> totals{};  // Within the site, and beyond it.
+  std::map<size_t, double> totals;
   const auto crosses = [&](int peer) { return plan.crossing_part > 0 && topology_.is_at_other_site(peer); };
   for (const BulkStep& step : steps_) {
     if (step.kind != BulkStep::Kind::send || !topology_.is_remote(step.peer)) continue;
     const auto size = static_cast<double>(step.size);
-    loads.try_emplace(step.peer, Load{size}).first->second.bytes += size;
-    totals[crosses(step.peer) ? 1 : 0] += size;
+    const size_t rivals = plan.has_bid_for_each_level ? step.round : crosses(step.peer) ? 1 : 0;
+    Load& load = loads.try_emplace(step.peer, Load{size, rivals}).first->second;
+    load.bytes += size;
+    totals[load.rivals] += size;
   }
   for (const auto& [peer, load] : loads) {
-    const double part = crosses(peer)   ? plan.crossing_part * load.bytes / totals[1]
-                        : totals[1] > 0 ? (1 - plan.crossing_part) * load.bytes / totals[0]
-                                        : load.bytes / totals[0];
+    const double of_rivals = crosses(peer) ? plan.crossing_part : totals.contains(1) ? 1 - plan.crossing_part : 1;
+    const double part = of_rivals * load.bytes / totals[load.rivals];
     FlowSplit& split = flows_[peer] = plan.split;
     (plan.sends_side_by_side ? split.part : split.bid) *=
         std::max(part, load.first_chunk / (load.first_chunk + static_cast<double>(plan.budget)));

@@ -57,6 +57,7 @@ class BulkRun {
   std::vector<Progress> progress_;  // By step.
   std::vector<Dependent> dependents_;
   std::map<int, FlowSplit> flows_;  // By the peers on other hosts that it sends to.
+  Bytes remote_bytes_;
   size_t unfinished_;
   size_t unfinished_sends_ = 0;
   size_t unfinished_remote_sends_ = 0;

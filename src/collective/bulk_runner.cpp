@@ -35,7 +35,10 @@ BulkRunner::BulkRunner(Environment& environment, const Roster& roster, std::stri
 void BulkRunner::start(BulkRun& run) {
   runs_.push_back(&run);
   wanting_.push_back(&run);
-  if (!run.flows_.empty()) sending_.push_back(&run);
+  if (!run.flows_.empty()) {
+    sending_.push_back(&run);
+    environment_.transport.on_call_begun(run.remote_bytes_);
+  }
   for (int number = 0; number < std::ssize(run.steps_); ++number) {
     const Item item{&run, number};
     const BulkStep& step = item.step();
@@ -161,7 +164,10 @@ void BulkRunner::send_chunks(int peer, Link& link) {
         run.timer_->on_acknowledged(item.step().size, item.progress().queued, environment_.transport.now(),
                                     run.topology_.round_trip_to(peer));
       }
-      if (--run.unfinished_remote_sends_ == 0) allowed_to_send_ -= std::erase(sending_, &run);
+      if (--run.unfinished_remote_sends_ == 0) {
+        allowed_to_send_ -= std::erase(sending_, &run);
+        environment_.transport.on_call_ended();
+      }
     }
     finish(item);
   }
@@ -231,6 +237,7 @@ void BulkRunner::stop() {
   channels_.close_all();
   tasks_.clear();
   runs_.clear();
+  for (; !sending_.empty(); sending_.pop_back()) environment_.transport.on_call_ended();
   links_.clear();
 }
 

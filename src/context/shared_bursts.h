@@ -18,6 +18,8 @@ class SharedBursts {
   void declare(Bytes size, Time now) { locked()->declare(size, latest(now)); }
   void suggest(Bytes size, Time now) { locked()->suggest(size, latest(now)); }
   void set_computing(bool is_computing, Time now) { locked()->set_computing(is_computing, latest(now)); }
+  void on_call_begun(Bytes size) { locked()->on_call_begun(size); }
+  void on_call_ended(Time now) { locked()->on_call_ended(latest(now)); }
   void on_queued(BurstPart& part, Bytes size, Time now) { change(&BurstTracker::on_queued, part, size, now); }
   void on_acknowledged(BurstPart& part, Bytes size, Time now) {
     change(&BurstTracker::on_acknowledged, part, size, now);

@@ -63,6 +63,10 @@ class Core : public Transport {
   /// Says that a large message is about to be queued, which its receiver waits for. After a pause it is a burst of its
   /// own, with any others that overlap it. It does not cut short a burst that is under way, or has been declared.
   virtual void suggest_burst(Bytes size) = 0;
+  /// Says that a collective will send so many bytes to other hosts, in steps that wait for peers and not for the
+  /// application. Follow it with on_call_ended(), once they are acknowledged or given up.
+  virtual void on_call_begun(Bytes size) = 0;
+  virtual void on_call_ended() = 0;
 
   /// As open_sender(), in another class than that of the settings. Each class has its own flow to a peer.
   virtual std::unique_ptr<SendStream> open_sender_in(TrafficClass traffic_class, const Peer& peer, std::string name,

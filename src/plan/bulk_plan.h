@@ -78,6 +78,8 @@ struct BulkPlan {
   FlowSplit split;
   /// Unless it is zero, the flows to other sites have this part of that, so that a site's hosts together bid for one.
   double crossing_part = 0;
+  /// The flows that begin in one round divide a whole bid, since the levels of a grid send one after another.
+  bool has_bid_for_each_level = false;
   /// Those flows all send throughout the call. Otherwise each may need the whole NIC for a while.
   bool sends_side_by_side = false;
 

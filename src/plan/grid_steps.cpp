@@ -277,6 +277,8 @@ void add_grid_steps(Plan& plan, const Topology& topology, const GridRoute& route
   const double on_nic = route.shape.has_gateways ? 1 : topology.ranks_on_nic();
   bulk.split = {1 / on_nic, on_nic / static_cast<double>(std::ranges::count_if(topology.own_host(), leaves_host))};
   if (topology.has_sites()) bulk.crossing_part = 1.0 / static_cast<double>(topology.own_site().size());
+  // In racks, the later levels of a whole row meet on one uplink. Hosts that are far apart stand in no such order.
+  bulk.has_bid_for_each_level = !topology.has_sites() && topology.path().is_long();
 }
 
 }  // namespace taketurns::collective

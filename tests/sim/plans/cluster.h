@@ -19,6 +19,8 @@ struct ClusterOptions {
   Duration round_trip = 100us;
   Duration buffer = 10ms;  // Of each port of a switch.
   Duration jitter = 2us;
+  const ReplayedNoise* replayed = nullptr;
+  Duration timer_lateness = 5us;
   Bytes mtu{9000};
   double loss = 0;
   Rate uplink_rate = Rate::bits_per_second(25e9);  // Between each rack and the spine.
@@ -97,14 +99,16 @@ class Cluster {
         crypto_(random_.branch("crypto")),
         fabric_(queue_, {.route = std::bind_front(&Cluster::route, this),
                          .delay_jitter = options.jitter,
+                         .replayed = options.replayed != nullptr ? *options.replayed : ReplayedNoise(),
                          .random = random_.branch("fabric"),
                          .filter = [this](const sim::Datagram&) { return !random_.chance(options_.loss); }}) {}
 
-  /// Returns the machine's number. Its ranks share memory and one NIC.
-  int add_machine(size_t rack = 0) {
+  /// Returns the machine's number. Its ranks share memory and one NIC, and have no core for the part `stolen` of the
+  /// time.
+  int add_machine(size_t rack = 0, double stolen = 0) {
     while (uplinks_.size() <= rack)
       uplinks_.push_back(add_cable(options_.uplink_rate, options_.buffer, 1us + options_.crossing / 4));
-    machines_.push_back({rack, add_cable(options_.nic_rate, kNicQueue, options_.round_trip / 4)});
+    machines_.push_back({rack, add_cable(options_.nic_rate, kNicQueue, options_.round_trip / 4), stolen});
     return static_cast<int>(machines_.size()) - 1;
   }
 
@@ -114,7 +118,12 @@ class Cluster {
     const size_t first = hosts_.size();
     const Rate stated = options_.states_rate ? options_.nic_rate * options_.overstatement : kUnknownNicRate;
     for (const int machine : placement) {
-      const sim::HostOptions host{.timer_lateness = 5us, .receive_capacity = Bytes(32 << 20), .interface_rate = stated};
+      sim::HostOptions host{
+          .timer_lateness = options_.timer_lateness, .receive_capacity = Bytes(32 << 20), .interface_rate = stated};
+      if (const double stolen = machines_[machine].stolen; stolen > 0) {
+        host.longest_absence = kLongestAbsence;
+        host.time_between_absences = from_seconds(to_seconds(kLongestAbsence / 2) * (1 - stolen) / stolen);
+      }
       hosts_.emplace_back(fabric_, crypto_, host, random_.branch("host", hosts_.size()));
       memories_.emplace_back(queue_, hosts_.back(), machines_[machine].memory, options_.memory);
       machine_of_.push_back(&machines_[machine]);
@@ -183,6 +192,7 @@ class Cluster {
 
  private:
   static constexpr Duration kNicQueue = 20ms;
+  static constexpr Duration kLongestAbsence = 8ms;
 
   struct Cable {
     sim::PortId up;
@@ -191,6 +201,7 @@ class Cluster {
   struct Machine {
     size_t rack;
     Cable nic;
+    double stolen;
     sim::SharedMemory::Machine memory;
   };
 

@@ -37,6 +37,54 @@ TEST(BurstTracker, TakesASuggestionOnlyAfterAPauseAndNeverOverADeclaration) {
   EXPECT_EQ(tracker.progress().value().size, kSize * 5);
 }
 
+/// Carries a call in 40 steps, and waits for a peer before each. Returns how many steps counted as an opening.
+int carry_call(BurstTracker& tracker, Time& now, Duration wait) {
+  constexpr Bytes kStep{100'000};
+  int openings = 0;
+  BurstPart part;
+  tracker.on_call_begun(kStep * 40);
+  for (int step = 0; step < 40; ++step) {
+    tracker.on_queued(part, kStep, now += wait * (step % 7));
+    openings += tracker.opening() ? 1 : 0;
+    tracker.on_acknowledged(part, kStep, now += kStep / kGigabit);
+  }
+  tracker.on_call_ended(now);
+  return openings;
+}
+
+TEST(BurstTracker, TakesACallWholeHoweverItsStepsWait) {
+  BurstTracker tracker;
+  Time now;
+  for (int call = 1; call <= 4; ++call) {
+    EXPECT_EQ(carry_call(tracker, now += 50ms, 10ms), 0);
+    EXPECT_EQ(tracker.begun(), call);
+  }
+}
+
+TEST(BurstTracker, ForgetsWhatAFailedCallDidNotSend) {
+  BurstTracker tracker;
+  Time now;
+  tracker.on_call_begun(Bytes(100'000'000));
+  carry(tracker, now, Bytes(1'000'000), kGigabit);
+  tracker.on_call_ended(now);
+  carry(tracker, now += 50ms, Bytes(1'000'000), kGigabit);
+  EXPECT_EQ(tracker.begun(), 2);
+}
+
+TEST(BurstTracker, AFlowThatBeginsLateIsBehindOnlyOnceItLags) {
+  BurstTracker tracker;
+  BurstPart early;
+  BurstPart late;
+  tracker.declare(Bytes(10'000), {});
+  tracker.on_queued(early, Bytes(8000), {});
+  tracker.on_acknowledged(early, Bytes(5000), {});
+  tracker.on_queued(late, Bytes(2000), {});
+  EXPECT_NEAR(tracker.progress(late).value().fraction(), 0.5, 0.001);
+  tracker.on_acknowledged(early, Bytes(3000), {});
+  tracker.on_acknowledged(late, Bytes(400), {});
+  EXPECT_NEAR(tracker.progress(late).value().fraction(), 0.6, 0.001);
+}
+
 TEST(BurstTracker, FollowsADeclaredBurstButNotThroughAnOutage) {
   BurstTracker tracker;
   BurstPart part;
