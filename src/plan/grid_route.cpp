@@ -25,6 +25,11 @@ constexpr size_t kLeastHopOfSegment = 64'000;
 constexpr size_t kSegmentsForOverlap = 4;
 /// The way between sites idles while the first segment is reduced and the last is gathered, so there are more.
 constexpr size_t kSegmentsWithSites = 16;
+/// A host passes on only whole messages. On a long path a hop has up to so many, so that a late one idles no NIC.
+constexpr size_t kSlicesInHop = 16;
+/// Smaller ones would cost more Acks, and be too quick to time. So there are none until the rate is known.
+constexpr uint64_t kLeastSlice = 16'000;
+constexpr uint64_t kLeastSliceMicroseconds = 250;
 /// In chunks. Within one host a chunk should still be in the cache when it is passed on. Across a network, the window
 /// must not limit the bytes in flight.
 constexpr size_t kWindowInHost = 2;
@@ -94,7 +99,7 @@ uint64_t GridRoute::hash() const {
     for (const Partition& level : site) hash = extend_hash(hash, level.items, level.rows);
   }
   for (const bool each : is_ring) hash = extend_hash(hash, each);
-  return extend_hash(hash, segments, window, batch);
+  return extend_hash(hash, segments, slices, window, batch);
 }
 
 GridRoute choose_route(const Plan& plan, const Topology& topology) {
@@ -143,6 +148,13 @@ GridRoute choose_route(const Plan& plan, const Topology& topology) {
   route.window = topology.has_sites() ? busy_window
                  : starts_with_ring   ? std::max(kWindowBetweenHosts / per_host, kSegmentsForOverlap)
                                       : 1;
+  if (starts_with_ring && path.is_long() && plan.megabits > 0) {
+    const uint64_t least_slice = std::max(kLeastSlice, path.megabits_per_second * kLeastSliceMicroseconds / 8);
+    const size_t in_hop = std::min(size / largest.front().longest() / least_slice, kSlicesInHop);
+    route.slices = std::max<size_t>(in_hop / route.segments, 1);
+    route.window *= route.slices;
+    route.batch *= route.slices;
+  }
   return route;
 }
 

@@ -63,7 +63,11 @@ class GridWriter {
 
   Segment make_segment(size_t index) const {
     const size_t element_size = size_of(plan_.call.type);
-    const auto part = [&](Input buffer) { return part_of(buffer, element_size, index, route_.segments); };
+    const auto whole = [&](Input buffer) {
+      return part_of(buffer, element_size, index / route_.slices, route_.segments);
+    };
+    const auto slice = [&](Input block) { return part_of(block, element_size, index % route_.slices, route_.slices); };
+    const auto part = [&](Input buffer) { return slice(whole(buffer)); };
     const std::vector<int>& owners = grid_.owners();
     Segment segment{Pieces(owners.size()), Pieces(owners.size())};
     for (size_t block = 0; block < owners.size(); ++block) {
@@ -71,7 +75,7 @@ class GridWriter {
       Piece& latest = segment.latest[block];
       Piece& result = segment.results[block];
       if (plan_.call.kind == CallKind::all_reduce) {
-        latest = result = Piece::of(part_of(part(plan_.inputs[0]), element_size, block, owners.size()));
+        latest = result = Piece::of(slice(part_of(whole(plan_.inputs[0]), element_size, block, owners.size())));
       } else if (plan_.call.kind == CallKind::reduce_scatter) {
         latest = Piece::of(part(plan_.inputs[owner]));
         if (owner == topology_.rank()) result = Piece::of(part(plan_.outputs[0]));
@@ -88,7 +92,8 @@ class GridWriter {
     size_t count = 1;
     for (size_t total = segment.latest[blocks[0]].size, run = total; count < blocks.size(); ++count) {
       const size_t next = segment.latest[blocks[count]].size;
-      const bool is_adjacent = plan_.call.kind == CallKind::all_reduce && blocks[count] == blocks[count - 1] + 1;
+      const bool is_adjacent =
+          plan_.call.kind == CallKind::all_reduce && route_.slices == 1 && blocks[count] == blocks[count - 1] + 1;
       total += next;
       if (total > kChunkSize || (!is_adjacent && std::max(run, next) >= kLeastLoneBlock)) break;
       run = is_adjacent ? run + next : next;
@@ -269,8 +274,9 @@ class GridWriter {
 
 void add_grid_steps(Plan& plan, const Topology& topology, const GridRoute& route, const Grid& grid) {
   GridWriter writer(plan, topology, route, grid);
-  for (size_t first = 0; first < route.segments; first += route.batch)
-    writer.write_batch(first, std::min(first + route.batch, route.segments));
+  const size_t slices = route.segments * route.slices;
+  for (size_t first = 0; first < slices; first += route.batch)
+    writer.write_batch(first, std::min(first + route.batch, slices));
   BulkPlan& bulk = plan.bulk_for(plan.call.size);
   if (plan.call.kind == CallKind::all_gather) bulk.copy_block(plan.inputs[0], plan.outputs[topology.rank()]);
   const auto leaves_host = [&](int rank) { return !route.shape.has_gateways || topology.gateway_of(rank) == rank; };

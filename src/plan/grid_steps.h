@@ -15,8 +15,9 @@ struct GridRoute {
   /// way they send as many bytes, and add them in the same order.
   std::vector<bool> is_ring;
   size_t segments = 1;  // Each has a part of every block, so that one level can work while another does.
-  size_t window = 1;    // So many segments take each hop together.
-  size_t batch = 1;     // An all-reduce reduces so many segments before it gathers them.
+  size_t slices = 1;    // Each block of a segment is cut into so many, so that a hop passes on what it has so far.
+  size_t window = 1;    // So many slices take each hop together.
+  size_t batch = 1;     // An all-reduce reduces so many slices before it gathers them.
 };
 
 /// The group must have more than one rank.

@@ -122,6 +122,19 @@ TEST(Cluster, ARingOnALongPathFillsANicOfUnknownRate) {
   EXPECT_LT(to_seconds(time_checked(cluster, job, call)) / to_seconds(Bytes(48'000'000) / kRate), 1.3);
 }
 
+// With one message for each hop, every host would idle for the delay of each.
+TEST(Cluster, ARingOnASlowPathPassesOnWhatItHasSoFar) {
+  constexpr Rate kRate = Rate::bits_per_second(2e8);
+  Cluster cluster({.nic_rate = kRate, .round_trip = 4ms, .buffer = 50ms});
+  const Cluster::Job job = place(cluster, even_placement(8, 1));
+  CheckedCall call("all_reduce", 960'000, 8, Random(1));
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    time_checked(cluster, job, call);
+    cluster.pass(20ms);
+  }
+  EXPECT_LT(to_seconds(time_checked(cluster, job, call)) / to_seconds(Bytes(14 * 120'000) / kRate), 1.3);
+}
+
 TEST(Cluster, FlowsSideBySideDoNotFloodANicWhoseRateIsOverstated) {
   Cluster cluster(
       {.nic_rate = Rate::bits_per_second(0.4e9), .overstatement = 25, .round_trip = 3ms, .mtu = Bytes(1500)});

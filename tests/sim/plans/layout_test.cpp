@@ -116,7 +116,7 @@ TEST_P(EveryReduction, GivesTheSameBitsWhateverWasMeasured) {
     };
     const std::vector<float> sum = sum_on(kShortPath);
     EXPECT_TRUE(std::ranges::equal(sum, exact, [](double got, double right) { return std::abs(got - right) < 1e-4; }));
-    EXPECT_TRUE(sum == sum_on(kFastPath) && sum == sum_on(kLongPath));
+    EXPECT_TRUE(sum == sum_on(kFastPath) && sum == sum_on(kLongPath) && sum == sum_on(kSlowPath));
   });
 }
 

@@ -14,6 +14,7 @@ inline constexpr Location kShortPath{.round_trip_us = 1, .megabits_per_second = 
 inline constexpr Location kUsualPath{.round_trip_us = 100, .megabits_per_second = 25'000};
 inline constexpr Location kLongPath{.nic = 3, .round_trip_us = 50'000};
 inline constexpr Location kFastPath{.round_trip_us = 2, .megabits_per_second = 100'000};
+inline constexpr Location kSlowPath{.round_trip_us = 600, .megabits_per_second = 50};
 inline constexpr std::array kPaths{kShortPath, kUsualPath, kLongPath, kFastPath};
 
 inline size_t log_uniform(Random& random, double least, double most) {

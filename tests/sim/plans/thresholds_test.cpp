@@ -121,6 +121,7 @@ struct Case {
       for (const bool is_ring : route.is_ring) names.insert(is_ring ? "ring" : "direct");
       names.insert(route.shape.in_sites[0].size() > 1 ? "nested" : "one row");
       names.insert(route.segments > 1 ? "segments" : "one segment");
+      if (route.slices > 1) names.insert("slices");
       if (route.shape.has_host_level) names.insert(route.shape.has_gateways ? "gateways" : "no gateways");
       if (route.shape.feeds_ring) names.insert("feeds a ring");
     }
@@ -161,6 +162,7 @@ class EveryThreshold : public testing::TestWithParam<CallKind> {
       }
       if (GetParam() == broadcast || GetParam() == reduce) play(even_placement(64, 2), kUsualPath, random);
     });
+    for_seeds(3, [&](Random& random) { play(random_placement(random), kSlowPath, random); });
     for_seeds(4, [&](Random& random) { play(random_placement(random), kPaths[random.below(kPaths.size())], random); });
     for_seeds(2, [&](Random& random) {
       for (const std::vector<int>& placement : {alternating_placement({3, 1, 2}, 2), alternating_placement({2, 9}),
@@ -186,7 +188,7 @@ TEST_P(EveryThreshold, HasPlansThatSuitEveryReduction) {
                                                 "twins with relays", "chain in a host", "tree in a host"}));
   } else if (GetParam() == all_reduce || GetParam() == reduce_scatter || GetParam() == all_gather) {
     EXPECT_THAT(reached, testing::IsSupersetOf({"small", "one host", "ring", "direct", "nested", "one row", "segments",
-                                                "one segment", "gateways", "no gateways", "feeds a ring"}));
+                                                "one segment", "gateways", "no gateways", "feeds a ring", "slices"}));
   }
 }
 
