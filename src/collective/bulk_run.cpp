@@ -16,12 +16,13 @@ constexpr size_t kMaxCachedChunks = 2;
 }  // namespace
 
 BulkRun::BulkRun(const BulkPlan& plan, ReduceKernel kernel, const EagerExchange::Call& call, const Topology& topology,
-                 SendTimer* timer)
+                 SendTimer* timer, Staging* staging)
     : steps_(plan.steps),
       kernel_(kernel),
       call_(call),
       topology_(topology),
       timer_(timer),
+      staging_(staging),
       progress_(steps_.size()),
       unfinished_(steps_.size()),
       budget_(plan.budget) {
@@ -31,6 +32,7 @@ BulkRun::BulkRun(const BulkPlan& plan, ReduceKernel kernel, const EagerExchange:
     int& waits = progress_[number].waits;
     waits = static_cast<int>(step.needs.size()) + (step.takes_new_buffer() ? 1 : 0);
     own_copies += step.kind == BulkStep::Kind::copy && waits == 0 ? 1 : 0;
+    waits += step.loads > 0 ? 1 : 0;
     if (step.kind != BulkStep::Kind::send) continue;
     ++unfinished_sends_;
     if (!topology.is_remote(step.peer)) continue;

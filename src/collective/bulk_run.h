@@ -9,11 +9,11 @@
 
 namespace taketurns::collective {
 
-/// A BulkRunner drives it. All that it is given must outlive it. The timer may be null.
+/// A BulkRunner drives it. All that it is given must outlive it. The last two may be null.
 class BulkRun {
  public:
   BulkRun(const BulkPlan& plan, ReduceKernel kernel, const EagerExchange::Call& call, const Topology& topology,
-          SendTimer* timer);
+          SendTimer* timer, Staging* staging);
   BulkRun(const BulkRun&) = delete;
 
   /// Whether this rank's result is whole. Some of what it has to send may still be on its way.
@@ -27,7 +27,7 @@ class BulkRun {
   friend class BulkRunner;
 
   struct Progress {
-    int waits = 0;    // For steps that it needs, for scratch memory and for the budget.
+    int waits = 0;    // For steps that it needs, for scratch memory, for the budget and for its staging.
     int readers = 0;  // Unfinished steps that need this one.
     int first_dependent = kNoStep;
     bool is_done = false;
@@ -54,6 +54,7 @@ class BulkRun {
   const EagerExchange::Call& call_;
   const Topology& topology_;
   SendTimer* const timer_;
+  Staging* const staging_;
   std::vector<Progress> progress_;  // By step.
   std::vector<Dependent> dependents_;
   std::map<int, FlowSplit> flows_;  // By the peers on other hosts that it sends to.
@@ -65,6 +66,7 @@ class BulkRun {
   const size_t budget_;
   size_t in_flight_ = 0;
   std::deque<int> unbudgeted_;
+  size_t first_unloaded_ = 0;
   bool may_send_ = false;         // To other hosts.
   size_t unverified_ = SIZE_MAX;  // The call's peers, when its links were last reviewed.
   bool may_write_ = false;        // What peers send, to the caller's memory.

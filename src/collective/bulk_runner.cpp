@@ -56,6 +56,14 @@ void BulkRunner::on_signatures(BulkRun& run, bool are_earlier_runs_verified) {
   review_links();
 }
 
+void BulkRunner::on_loaded(BulkRun& run) {
+  if (run.staging_ == nullptr) return;
+  const uint64_t loaded = run.staging_->loaded();
+  for (size_t& next = run.first_unloaded_; next < run.steps_.size() && run.steps_[next].loads <= loaded; ++next) {
+    if (run.steps_[next].loads > 0) release({&run, static_cast<int>(next)});
+  }
+}
+
 void BulkRunner::review_links() {
   for (const auto& [peer, link] : links_) mark(peer);
 }
@@ -96,6 +104,9 @@ void BulkRunner::finish(Item item) {
   run.unfinished_sends_ -= step.kind == Kind::send ? 1 : 0;
   run.has_written_ |= !step.to.empty() && (step.kind == Kind::receive || !step.needs.empty());
   has_news_ |= step.kind == Kind::send ? run.is_done() : run.has_result();
+  if (run.staging_ != nullptr) {
+    for (const Piece& piece : step.to) run.staging_->store({piece.memory, piece.size});
+  }
   for (const int needed : step.needs) {
     if (--run.progress_[needed].readers == 0) run.progress_[needed].buffer.reset();
   }

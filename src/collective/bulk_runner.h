@@ -35,6 +35,8 @@ class BulkRunner {
   void start(BulkRun& run);
   /// A run takes no data that could belong to another call. Call this whenever more of its peers may be verified.
   void on_signatures(BulkRun& run, bool are_earlier_runs_verified);
+  /// Call this whenever its staging may have loaded more.
+  void on_loaded(BulkRun& run);
   /// Does all that is possible now. Throws Error(incompatible).
   void advance();
   /// Whether a run has come to hold its result, or to be done, since this was last asked.

@@ -95,6 +95,12 @@ bool Communicator::relocate(const Relocation& relocation) {
   return true;
 }
 
+void Communicator::on_loaded() {
+  if (stopped_) return;
+  point_to_point_.on_loaded();
+  scheduler_.resume();
+}
+
 void Communicator::abort(std::string_view reason) {
   meter_.on_abort();
   succession_.stop_awaiting_newcomers();

@@ -42,6 +42,8 @@ class Communicator {
   /// These two are Operation's.
   bool is_held_up() { return scheduler_.is_empty() ? !order_.is_empty() : scheduler_.is_held_up(); }
   bool relocate(const Relocation& relocation);
+  /// See Operation::resume().
+  void on_loaded();
   void set_timeout(Duration timeout) { membership_.set_timeout(timeout); }
   void abort(std::string_view reason);
   /// The application has seen a send or receive fail.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "taketurns/error.h"
+#include "taketurns/staging.h"
 #include "taketurns/units.h"
 
 namespace taketurns::collective {
@@ -22,6 +23,7 @@ struct Completion {
   std::function<Attention()> attention;
   /// Tells the operation from the others of its group.
   uint64_t id = 0;
+  Staging* staging = nullptr;
 };
 
 }  // namespace taketurns::collective

@@ -22,9 +22,9 @@ constexpr size_t kMaxPieceBytes = 64 << 20;
 constexpr Duration kReceiveReminder = std::chrono::milliseconds(800);
 
 template <class Buffer, class Action>
-void for_each_piece(Buffer buffer, Action action) {
-  for (size_t start = 0; start < buffer.size(); start += kMaxPieceBytes)
-    action(buffer.subspan(start, std::min(kMaxPieceBytes, buffer.size() - start)));
+void for_each_piece(Buffer buffer, size_t piece, Action action) {
+  for (size_t start = 0; start < buffer.size(); start += piece)
+    action(buffer.subspan(start, std::min(piece, buffer.size() - start)));
 }
 
 }  // namespace
@@ -64,7 +64,13 @@ PointToPoint::Pending PointToPoint::pending(int peer, int tag, ElementType type,
   return {peer, tag, type, std::move(completion), {}, {}, transport_.now() - transport_.awake()};
 }
 
-PointToPoint::Protocol PointToPoint::protocol_for(size_t size) const {
+size_t PointToPoint::piece_size(Protocol protocol) {
+  return protocol == Protocol::staged ? kChunkSize : kMaxPieceBytes;
+}
+
+// A send is announced at once, to keep its order, so one that is staged cannot bring its data along.
+PointToPoint::Protocol PointToPoint::protocol_for(size_t size, bool is_staged) const {
+  if (is_staged && size > 0) return Protocol::staged;
   if (size <= kMaxEagerBytes) return Protocol::inlined;
   return size < kMinRendezvousBytes && eager_bytes_ + size <= kMaxUnreceivedEagerBytes ? Protocol::eager
                                                                                        : Protocol::rendezvous;
@@ -73,12 +79,16 @@ PointToPoint::Protocol PointToPoint::protocol_for(size_t size) const {
 void PointToPoint::send(Input data, int destination, int tag, ElementType type, Completion completion) {
   if (const std::optional<Error> error = absence(destination, "send to")) return completion.finish(error, -1);
   if (last_calls_.has_ended()) return completion.finish(last_calls_.doom(rank_, "send"), -1);
-  const Protocol protocol = protocol_for(data.size());
+  Staging* const staging = completion.staging;
+  const Protocol protocol = protocol_for(data.size(), staging != nullptr);
   if (protocol == Protocol::eager) eager_bytes_ += data.size();
   const auto send = sends_
                         .emplace(std::pair(destination, sends_made_++),
                                  Send{pending(destination, tag, type, std::move(completion)), data, protocol})
                         .first;
+  if (staging != nullptr)
+    for_each_piece(data, piece_size(protocol),
+                   [&](Input piece) { send->second.loads.push_back(staging->load(piece)); });
   if (has_joined_) guarded([&] { announce(send->first.second, send->second); });
 }
 
@@ -190,7 +200,7 @@ void PointToPoint::read_control(int peer) {
     } else if (header.kind != Kind::clear_to_send) {
       on_signal(peer, header);
     } else if (const auto send = sends_.find({peer, header.number}); send != sends_.end()) {
-      on_clear_to_send(header.number, send->second);
+      on_clear_to_send(header, send->second);
     }
   }
   control_.commit(peer, is_awaited);
@@ -213,11 +223,29 @@ void PointToPoint::read_eager(int peer) {
 
 // The receiver posts buffers in the order in which it clears sends, and the sender queues data in that same order, so
 // the data needs no header.
-void PointToPoint::on_clear_to_send(uint64_t number, Send& send) {
+void PointToPoint::on_clear_to_send(const Header& header, Send& send) {
   if (!membership_.roster().directory.shares_memory_with(send.peer)) transport_.suggest_burst(Bytes(send.data.size()));
-  for_each_piece(send.data, [&](Input piece) { rendezvous_.send(send.peer, {piece}); });
-  send.messages_sent = rendezvous_.messages_sent(send.peer);
-  peers_[send.peer].rendezvous_sends.push_back(number);
+  if (header.protocol == Protocol::staged) send.protocol = Protocol::staged;
+  peers_[send.peer].cleared_sends.push_back(header.number);
+  send_cleared(send.peer);
+}
+
+void PointToPoint::send_cleared(int peer) {
+  for (auto& cleared = peers_[peer].cleared_sends; !cleared.empty(); cleared.pop_front()) {
+    Send& send = sends_.at({peer, cleared.front()});
+    for (const size_t piece = piece_size(send.protocol); send.queued < send.data.size(); send.queued += piece) {
+      if (!send.loads.empty() && send.completion.staging->loaded() < send.loads[send.queued / piece]) return;
+      rendezvous_.send(peer, {send.data.subspan(send.queued, std::min(piece, send.data.size() - send.queued))});
+    }
+    send.messages_sent = rendezvous_.messages_sent(peer);
+    peers_[peer].rendezvous_sends.push_back(cleared.front());
+  }
+}
+
+void PointToPoint::on_loaded() {
+  guarded([&] {
+    for (const auto& [rank, peer] : peers_) send_cleared(rank);
+  });
 }
 
 void PointToPoint::advance_rendezvous(int peer) {
@@ -225,7 +253,10 @@ void PointToPoint::advance_rendezvous(int peer) {
     const std::optional<Message> piece = rendezvous_.receive(peer);
     if (!piece) break;
     const Receives::iterator receive = receives.front();
-    receive->second.missing -= piece->payload.bytes.size();
+    const size_t size = piece->payload.bytes.size();
+    if (Staging* const staging = receive->second.completion.staging)
+      staging->store(receive->second.data.last(receive->second.missing).first(size));
+    receive->second.missing -= size;
     if (receive->second.missing > 0) continue;
     receives.pop_front();
     send_receipt(receive);
@@ -267,12 +298,15 @@ void PointToPoint::match(Receives::iterator entry, const Request& request) {
   receive.number = request.header.number;
   if (request.data.bytes.size() == request.header.size) {
     std::copy_n(request.data.bytes.data(), request.data.bytes.size(), receive.data.data());  // As one memmove.
+    if (receive.completion.staging != nullptr) receive.completion.staging->store(receive.data);
     return send_receipt(entry);
   }
   receive.missing = receive.data.size();
-  for_each_piece(receive.data, [&](Output piece) { rendezvous_.post(request.peer, piece); });
+  const Protocol protocol = receive.completion.staging != nullptr ? Protocol::staged : request.header.protocol;
+  for_each_piece(receive.data, piece_size(protocol), [&](Output piece) { rendezvous_.post(request.peer, piece); });
   peers_[request.peer].rendezvous_receives.push_back(entry);
-  signal(request.peer, Kind::clear_to_send, request.header.number);
+  control_.send(request.peer, encode_message(Header{
+                                  .kind = Kind::clear_to_send, .number = request.header.number, .protocol = protocol}));
 }
 
 // Receives from one peer end in the order of their receipts.

@@ -29,6 +29,8 @@ class PointToPoint {
   bool redirect(uint64_t id, Output data);
   /// Starts the operations that were called before the join had succeeded.
   void on_joined();
+  /// Some send's staging may have loaded more.
+  void on_loaded();
   /// The rank has left or died.
   void on_departure(int rank);
   /// This rank starts no more operations, so those of its peers end unless they match one that it has posted.
@@ -69,6 +71,7 @@ class PointToPoint {
     inlined,     // The data follows the header of the request.
     eager,       // A copy of the data is sent at once, on a stream that is not urgent.
     rendezvous,  // The data is sent when the receiver has posted its buffer, and goes straight into that.
+    staged,      // The same in small pieces, since one side copies each meanwhile. Clearing the send says which holds.
   };
 
   struct Header {
@@ -95,6 +98,8 @@ class PointToPoint {
   struct Send : Pending {
     Input data;
     Protocol protocol;
+    std::vector<uint64_t> loads;  // If it is staged: Staging::load() for each piece.
+    size_t queued = 0;            // Bytes of a rendezvous.
     bool has_receipt = false;
     uint64_t requests_sent = 0;  // The control stream's count after its request.
     uint64_t messages_sent = 0;  // The rendezvous stream's count after its data, which is in use until acknowledged.
@@ -125,11 +130,13 @@ class PointToPoint {
   /// Each queue is in the order of its stream.
   struct Peer {
     bool is_idle() const {
-      return arriving.empty() && rendezvous_receives.empty() && rendezvous_sends.empty() && receipts.empty();
+      return arriving.empty() && rendezvous_receives.empty() && cleared_sends.empty() && rendezvous_sends.empty() &&
+             receipts.empty();
     }
 
     std::deque<Request> arriving;  // The first still lacks its eager data, and no later one may pass it.
     std::deque<Receives::iterator> rendezvous_receives;
+    std::deque<uint64_t> cleared_sends;  // The first lacks some of its data.
     std::deque<uint64_t> rendezvous_sends;
     std::deque<Receipt> receipts;
     bool has_spoken = false;  // Since the last round of reminders.
@@ -138,7 +145,8 @@ class PointToPoint {
   template <class Action>
   void guarded(Action action);
   Pending pending(int peer, int tag, ElementType type, Completion completion);
-  Protocol protocol_for(size_t size) const;
+  Protocol protocol_for(size_t size, bool is_staged) const;
+  static size_t piece_size(Protocol protocol);
   void signal(int peer, Kind kind, uint64_t number = 0);
   void announce(uint64_t number, Send& send);
   void open(int peer);
@@ -146,7 +154,8 @@ class PointToPoint {
   void read_control(int peer);
   void read_eager(int peer);
   void advance_rendezvous(int peer);
-  void on_clear_to_send(uint64_t number, Send& send);
+  void on_clear_to_send(const Header& header, Send& send);
+  void send_cleared(int peer);
   void on_request(Request request);
   Request take_unmatched(Ticket ticket);
   Receives::iterator unmatched_receive(uint64_t id);

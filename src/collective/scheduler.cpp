@@ -154,6 +154,7 @@ void Scheduler::lay_out(Collective& collective) {
   Plan& plan = collective.plan;
   collective.timer = rates_.enter(plan, layout_->topology());
   layout_->add_steps(plan);
+  if (collective.completion.staging != nullptr) plan.load_from(*collective.completion.staging);
   if (collective.timer != nullptr) collective.timer->restart(plan.bulk_for(plan.call.size).split.part);
   if (plan.megabits == RateBook::kNotAgreed) plan.call.route = Signature::kNoRoute;
 }
@@ -169,8 +170,10 @@ void Scheduler::find_prerequisite(Collectives::iterator collective) {
 /// Returns whether the collective has done all its work.
 bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
   using State = Collective::State;
+  Staging* const staging = collective.completion.staging;
   if (collective.state == State::blocked && collective.prerequisites <= succeeded_ &&
-      earlier.eager_running < kMaxEagerRunning) {
+      earlier.eager_running < kMaxEagerRunning &&
+      (staging == nullptr || staging->loaded() >= collective.plan.eager_loads)) {
     collective.state = State::running;
     started_ = std::max(started_, collective.sequence + 1);
   }
@@ -178,8 +181,10 @@ bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
   if (collective.state == State::running) eager_.run_steps(collective.eager);
   eager_.flush(collective.eager);
   if (collective.state == State::blocked) return false;
-  if (collective.state == State::running && eager_.has_run_steps(collective.eager))
+  if (collective.state == State::running && eager_.has_run_steps(collective.eager)) {
     collective.state = State::eager_done;
+    if (staging != nullptr) collective.plan.store_eager_results(*staging);
+  }
   for (size_t index = 0; index < kSizeClasses; ++index) {
     if (collective.bulk_left[index] && !earlier.unstarted[index]) advance_bulk(collective, index, earlier);
   }
@@ -206,9 +211,10 @@ void Scheduler::advance_bulk(Collective& collective, size_t size_class, const Ea
   std::unique_ptr<BulkRun>& run = collective.runs[size_class];
   if (!run) {
     run = std::make_unique<BulkRun>(collective.plan.bulk[size_class], collective.plan.kernel, collective.eager,
-                                    layout_->topology(), collective.timer);
+                                    layout_->topology(), collective.timer, collective.completion.staging);
     runner.start(*run);
   }
+  runner.on_loaded(*run);
   runner.on_signatures(*run, !earlier.unverified[size_class]);
   runner.advance();
   if (!run->is_done()) return;

@@ -48,7 +48,7 @@ class Scheduler {
   /// nothing else, if a result turns out to be arriving after all.
   bool relocate(const Relocation& relocation);
 
-  /// Call it when the membership may allow the join.
+  /// Call it when the membership may allow the join, or a staging has loaded more.
   void resume();
 
   /// Some rank has succeeded in so many collectives. Follow this with resume().
@@ -67,7 +67,7 @@ class Scheduler {
  private:
   struct Collective {
     enum class State : uint8_t {
-      blocked,     // It waits for an earlier one, and has only exchanged signatures.
+      blocked,     // It waits for an earlier one or for its staging, and has only exchanged signatures.
       running,     // Its small steps are under way, and perhaps its large ones.
       eager_done,  // Only large steps, if any, remain.
       closing,     // It holds its result, and has entered its closing barrier. Large sends may be under way.

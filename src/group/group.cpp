@@ -179,14 +179,15 @@ class Group::Implementation {
   template <class Action>
   Operation start(Kind kind, Action action) {
     return state_.start(
-        std::make_shared<Operation::State>(group_, kind), [&state = state_, group = group_, action = std::move(action),
-                                                           timeout = timeout_.load()](const OperationState& operation) {
+        std::make_shared<Operation::State>(group_, kind),
+        [&state = state_, group = group_, action = std::move(action), timeout = timeout_.load(),
+         staging = StagingScope::current()](const OperationState& operation) {
           if (group->communicator == nullptr) return state.finish(operation, Communicator::closed_error());
           const auto finish = [&state, operation](const std::optional<Error>& error, int source) {
             state.finish(operation, error, source);
           };
           action(*group->communicator,
-                 Completion{timeout, finish, [operation] { return operation->attention(); }, operation->id()});
+                 Completion{timeout, finish, [operation] { return operation->attention(); }, operation->id(), staging});
         });
   }
 

@@ -208,6 +208,11 @@ bool Operation::relocate(std::span<const Move> moves) const {
   return state_->ask_group(State::Kind::collective, [&](auto& group) { return group.relocate(relocation); });
 }
 
+void Operation::resume() const {
+  if (const auto endpoint = state_->group_->endpoint.lock())
+    endpoint->post(state_->group_, std::mem_fn(&collective::Communicator::on_loaded));
+}
+
 void Operation::on_done(std::function<void()> action) const {
   using collective::Places;
   const bool has_place = state_->kind_ == State::Kind::collective && Places::may_call(*state_->group_);

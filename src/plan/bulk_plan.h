@@ -51,6 +51,7 @@ struct BulkStep {
   /// Rounds never fall along the list, and the two ends of a message have the same. So a rank that lacks scratch memory
   /// may hold back all but its earliest unfinished round, and no deadlock follows.
   size_t round = 0;
+  uint64_t loads = 0;  // Unless it is zero, the step waits until Staging::loaded() has reached this.
 };
 
 /// Steps that send to one peer keep their order, and so do those that receive from one.

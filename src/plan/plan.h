@@ -84,6 +84,30 @@ struct Plan {
     }
   }
 
+  /// Asks for all that the steps read.
+  void load_from(Staging& staging) {
+    eager_loads = staging.load({});
+    for (const Step& step : eager) {
+      for (const std::byte* operand : {step.from, step.left}) {
+        if (operand != nullptr) eager_loads = staging.load({operand, step.size});
+      }
+    }
+    for (BulkPlan& part : bulk) {
+      for (BulkStep& step : part.steps) {
+        for (const Piece& piece : step.from) {
+          if (!piece.is_scratch()) step.loads = staging.load({piece.memory, piece.size});
+        }
+      }
+    }
+  }
+
+  /// Call it once the small steps have all run.
+  void store_eager_results(Staging& staging) const {
+    for (const Step& step : eager) {
+      if (step.to != nullptr) staging.store({step.to, step.size});
+    }
+  }
+
   void relocate(const Relocation& relocation) {
     for (Input& input : inputs) input = relocation(input);
     for (Output& output : outputs) output = relocation(output);
@@ -110,6 +134,7 @@ struct Plan {
   /// Small steps, which run strictly in this order. They pass bulk data at the sender and count toward no burst.
   Steps eager;
   std::unique_ptr<std::byte[]> scratch;  // For those.
+  uint64_t eager_loads = 0;              // No step runs before Staging::loaded() has reached this.
   /// Large steps by size class.
   std::array<BulkPlan, kSizeClasses> bulk;
 };
