@@ -6,6 +6,7 @@ It checks collectives and DDP's parameters, times both transports, kills a rank,
 writes a trace to OUT_FOLDER.
 A failed step does not stop the others. Name steps after OUT_FOLDER to run only those.
 The step `classes` checks the two-class plugin over the TCP plugin.
+The steps `backend*` need the package taketurns_torch, and run that backend with CUDA tensors, beside Gloo.
 """
 
 import ctypes
@@ -38,6 +39,9 @@ CHANNELS: list[dict[str, str]] = [{}, {"NCCL_MIN_NCHANNELS": "32"}]
 TRANSPORTS = {
     "sockets": {"NCCL_NET_PLUGIN": "none", "NCCL_NET": "Socket"},
     "taketurns": {"NCCL_NET_PLUGIN": "taketurns", "NCCL_NET": "Taketurns"},
+    "backend": {"BACKEND": "taketurns"},
+    "gloo": {"BACKEND": "gloo", "GLOO_SOCKET_IFNAME": "lo"},
+    "mixed": {"BACKEND": "cpu:taketurns,cuda:nccl", "NCCL_NET_PLUGIN": "none", "NCCL_NET": "Socket"},
     "trace": {"NCCL_NET_PLUGIN": "trace", "NCCL_NET": "Taketurns"},
     "classes": {
         "NCCL_NET_PLUGIN": "taketurns-classes",
@@ -88,8 +92,8 @@ def train(rank: int, steps: int, width: int) -> dict[str, Any]:
     return {"parameters": hashlib.sha256(parameters).hexdigest(), "step_ms": 1e3 * sorted(times)[steps // 2]}
 
 
-def median_ms(size: int, repeats: int) -> float:
-    tensor = torch.zeros(size // 4, device="cuda")
+def median_ms(size: int, repeats: int, device: str) -> float:
+    tensor = torch.zeros(size // 4, device=device)
     times = []
     for _ in range(repeats):
         began = time.perf_counter()
@@ -118,9 +122,19 @@ def repeat(rank: int) -> dict[str, Any]:
     return {}
 
 
-def speed(_rank: int) -> dict[str, Any]:
+def use_both_devices(rank: int) -> dict[str, Any]:
+    for group in (dist.group.WORLD, dist.new_group([0, 1])):
+        check_collectives(rank, [1000, 1_000_003], group)
+        dist.all_reduce(total := torch.ones(3), group=group)
+        dist.all_gather_object(ranks := [-1, -1], rank, group)
+        dist.barrier(group)
+        assert total.tolist() == [2] * 3 and ranks == [0, 1]
+    return train(rank, 3, 1024)
+
+
+def speed(device: str) -> dict[str, Any]:
     sizes = {4096: 101, 1 << 20: 41, 100_000_000: 9, 1_000_000_000: 3}
-    return {"all_reduce_ms": {size: round(median_ms(size, repeats), 2) for size, repeats in sizes.items()}}
+    return {f"{device}_ms": {size: round(median_ms(size, repeats, device), 2) for size, repeats in sizes.items()}}
 
 
 def trace(rank: int) -> dict[str, Any]:
@@ -157,7 +171,9 @@ def broadcast_and_exit(rank: int) -> dict[str, Any]:
 JOBS: dict[str, Callable[[int], dict[str, Any]]] = {
     "check": check,
     "repeat": repeat,
-    "speed": speed,
+    "speed": lambda _: speed("cuda"),
+    "both-speeds": lambda _: speed("cuda") | speed("cpu"),
+    "both-devices": use_both_devices,
     "ddp": lambda rank: train(rank, 20, 2048),
     "trace": trace,
     "kill": lose_a_rank,
@@ -167,7 +183,8 @@ JOBS: dict[str, Callable[[int], dict[str, Any]]] = {
 
 def run_rank(job: str, rank: int, folder: str) -> None:
     store = f"file://{folder}/store"
-    dist.init_process_group("nccl", store, rank=rank, world_size=2, device_id=torch.device("cuda:0"))
+    backend = os.environ.get("BACKEND", "nccl")
+    dist.init_process_group(backend, store, rank=rank, world_size=2, device_id=torch.device("cuda:0"))
     result = JOBS[job](rank)
     dist.destroy_process_group()
     print("RESULT", json.dumps(result), flush=True)
@@ -231,6 +248,27 @@ def use_two_classes(out: Path) -> None:
         assert any(int(low) > 0 for _, low in counts), "no slice went in the low class"
 
 
+def check_the_backend(out: Path) -> None:
+    subprocess.run([sys.executable, "-m", "taketurns_torch"], check=True)  # It compiles itself once.
+    ranks = [rank for transport in ("backend", "mixed", "gloo") for rank in results("both-devices", transport, out)]
+    assert len({rank["parameters"] for rank in ranks}) == 1, "DDP's parameters differ"
+    assert "its port is closed" in launch("kill", "backend", out)[0], "the dead rank was not named"
+
+
+def test_the_backend(out: Path) -> None:
+    tests = Path(__file__).parents[2] / "tests/system/torch/test_devices.py"
+    command = [sys.executable, "-B", "-m", "pytest", "-q", "-p", "no:cacheprovider", "-n", "4", str(tests)]
+    with (out / "tests.txt").open("w") as log:
+        ended = subprocess.run(command, env=os.environ | {"TEST_DEVICE": "cuda"}, stdout=log, stderr=log)
+    assert ended.returncode == 0, "the backend's tests failed: see tests.txt"
+
+
+def time_the_backend(out: Path) -> None:
+    for transport in ("backend", "gloo") * 3:
+        results("both-speeds", transport, out)
+        results("ddp", transport, out)
+
+
 STEPS: dict[str, Callable[[Path], object]] = {
     "check": lambda out: [results("check", "taketurns", out, **channels) for channels in CHANNELS],
     "ddp": compare_ddp,
@@ -239,6 +277,9 @@ STEPS: dict[str, Callable[[Path], object]] = {
     "kill": name_a_dead_rank,
     "exit": outlast_a_root,
     "classes": use_two_classes,
+    "backend": check_the_backend,
+    "backend-tests": test_the_backend,
+    "backend-speed": time_the_backend,
 }
 
 

@@ -5,6 +5,7 @@ PyTorch imports this package by itself at start-up, so nothing here may be slow 
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from typing import Any
 
 from .options import Options
@@ -14,12 +15,23 @@ __all__ = ["Options", "declare_burst", "events", "prometheus", "register", "stat
 NAME = "taketurns"
 
 
+class _Devices:
+    """The CPU and PyTorch's accelerator, which another package may add after this one has been loaded."""
+
+    def __iter__(self) -> Iterator[str]:
+        import torch
+
+        return iter(dict.fromkeys(["cpu", torch._C._get_accelerator().type]))
+
+
 def register() -> None:
     """Makes the backend known. PyTorch calls this, unless TORCH_DEVICE_BACKEND_AUTOLOAD is 0."""
     import torch.distributed as dist
 
     if dist.is_available() and NAME not in dist.Backend.backend_list:
         dist.Backend.register_backend(NAME, _create, extended_api=True, devices=["cpu"])
+        # Naming other devices above would make this their default backend.
+        dist.Backend.backend_capability[NAME] = _Devices()
 
 
 def declare_burst(size: int, group: Any = None) -> None:

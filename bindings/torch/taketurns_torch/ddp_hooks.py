@@ -21,7 +21,7 @@ from typing import Any
 
 import torch
 
-from . import extension, held_signals, races, turns, wrappers
+from . import extension, held_signals, named_groups, races, turns, wrappers
 from .lookup import native_group
 from .races import current_sequence
 from .turns import Sequence
@@ -115,15 +115,20 @@ def watching_the_hook(original: Callable[..., None]) -> Callable[..., None]:
         model = races.Model(wrappers.group_name_of(reducer))
 
         def hook(state: Any, bucket: Any) -> Any:
-            if not bucket.buffer().is_cpu:  # Its callbacks count on their thread's device and streams.
-                return comm_hook(state, bucket)
+            device = bucket.buffer().device
+            if is_on_a_device := device.type != "cpu":
+                if not named_groups.is_ours_for(model.sequence.group_name(), device):
+                    return comm_hook(state, bucket)
+                model.sequence.stream = torch.accelerator.current_stream(device)
+            # A device's passes run on a thread of its own, which sees only the nested ones begin.
+            is_outermost = _this_thread.nested_passes == (0 if is_on_a_device else 1)
             future = _run_hook(model, comm_hook, state, bucket)
             if model.sequence.turns and (left := _after_shadowing.get()) is not None:
                 left += [model.end_pass, future.wait]
                 (future := torch.futures.Future()).set_result(bucket.buffer())
             elif torch._C._current_autograd_node() is None:
                 model.end_pass()  # A static graph's first buckets come after the pass, and none may be the last.
-            elif bucket.is_last() or _this_thread.nested_passes == 1:  # DDP may skip the last bucket.
+            elif bucket.is_last() or is_outermost:  # DDP may skip the last bucket.
                 end_pass = extension.for_pytorch(model.end_pass)
                 torch.autograd.Variable._execution_engine.queue_callback(end_pass)  # Before DDP's final wait.
             return future

@@ -14,12 +14,11 @@ from torch.distributed import distributed_c10d as c10d
 
 from . import NAME, caches, extension, gloo_groups, held_signals, network, objects
 from . import join as joining
-from .lookup import native_group
+from .lookup import is_ours_alone, native_group
 from .options import Options
 
 __all__ = ["Generation", "address", "generation", "grow", "join", "newcomers_waiting", "shrink"]
 
-_CONFIG = f"cpu:{NAME}"
 _NAMES_PER_GENERATION = 10**9
 
 
@@ -96,7 +95,7 @@ def _ours(group: Any) -> Any:
     group = c10d._get_default_group() if group is None else group
     if (backends := c10d._world.pg_backend_config.get(group)) is None:
         raise ValueError("taketurns: there is no such process group on this rank")
-    if backends != _CONFIG:
+    if not is_ours_alone(group):
         raise ValueError(f"taketurns: only a group with this backend alone can change, and this one uses {backends}")
     return native_group(group)
 
@@ -139,12 +138,14 @@ def _register(backend: Any, name: str, store: Any, last_job_ranks: list[int] | N
     store = c10d.PrefixStore(f"{name}/", store)
     group = c10d.ProcessGroup(store, backend.rank(), backend.size())
     group._set_default_backend(c10d.ProcessGroup.BackendType.CUSTOM)
-    group._register_backend(torch.device("cpu"), c10d.ProcessGroup.BackendType.CUSTOM, backend)
+    config = c10d.BackendConfig(NAME)
+    for device in config.get_device_backend_map():
+        group._register_backend(torch.device(device), c10d.ProcessGroup.BackendType.CUSTOM, backend)
     group._set_group_name(name)
     c10d._register_process_group(name, group)
     world.pg_map[group] = (c10d.Backend(NAME), store)
     world.pg_names[group] = name
-    world.pg_backend_config[group] = _CONFIG
+    world.pg_backend_config[group] = str(config)
     world.pg_to_tag[group] = f"ptd:{name}"
     for tag in ("", world.pg_to_tag[group]):
         world.tags_to_pg.setdefault(tag, []).append(group)
@@ -194,7 +195,7 @@ def serve_shrink_group() -> None:
 
     def find_ours(info: Any) -> Any:
         group = info["process_group"]
-        return _Shrinking(group) if c10d._world.pg_backend_config.get(group) == _CONFIG else find_backend(info)
+        return _Shrinking(group) if is_ours_alone(group) else find_backend(info)
 
     def finish_ours(info: Any, excluded: Any, backend: Any) -> Any:
         return backend.group if isinstance(backend, _Shrinking) else finish(info, excluded, backend)

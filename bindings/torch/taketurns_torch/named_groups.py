@@ -9,8 +9,8 @@ from typing import Any
 import torch
 from torch.distributed import distributed_c10d as c10d
 
-from . import gloo_groups
-from .lookup import native_group
+from . import NAME, gloo_groups
+from .lookup import backends_of, native_group
 
 _TAG_OF_LABELS = 2**31 - 2
 
@@ -21,6 +21,10 @@ def _find(name: str) -> Any:
 
 def ours(name: str) -> Any:
     return None if (group := _find(name)) is None else native_group(group)
+
+
+def is_ours_for(name: str, device: torch.device) -> bool:
+    return (group := _find(name)) is not None and backends_of(group).get(device.type) == NAME
 
 
 def _gloos(name: str) -> Any:

@@ -13,7 +13,7 @@ import torch
 from torch.distributed import distributed_c10d as c10d
 
 from . import NAME, extension, gloo_groups, held_signals
-from .lookup import native_group
+from .lookup import backends_of, is_ours_alone, native_group
 
 
 def _is_called_from(package: str) -> bool:
@@ -28,7 +28,7 @@ def _setting_our_timeout(original: Callable[..., None]) -> Callable[..., None]:
     def set_timeout(timeout: timedelta, group: Any = None) -> None:
         if (ours := native_group(group)) is not None:
             ours.set_timeout(timeout.total_seconds())
-        if ours is None or (group or c10d.GroupMember.WORLD)._device_types != [torch.device("cpu")]:
+        if not is_ours_alone(group):
             original(timeout, group)
 
     return set_timeout
@@ -39,9 +39,7 @@ def _naming_a_cpu_backend(original: Callable[[Any], str]) -> Callable[[Any], str
 
     @functools.wraps(original)
     def backend_name(group: Any) -> str:
-        is_ours = (
-            _is_called_from("torch.distributed._shard") and c10d._world.pg_backend_config.get(group) == f"cpu:{NAME}"
-        )
+        is_ours = _is_called_from("torch.distributed._shard") and is_ours_alone(group)
         return "gloo" if is_ours else original(group)
 
     return backend_name
@@ -67,7 +65,7 @@ def _refusing_sparse_complex(original: Callable[[Any], bool]) -> Callable[[Any],
     def supports_complex(operation: Any) -> bool:
         arguments = sys._getframe(1).f_locals
         is_sparse = getattr(arguments.get("tensor"), "is_sparse", False)
-        if is_sparse and native_group(arguments.get("group")) is not None:
+        if is_sparse and backends_of(arguments.get("group")).get(arguments["tensor"].device.type) == NAME:
             raise RuntimeError("taketurns cannot reduce a sparse tensor of complex numbers; use to_dense()")
         return original(operation)
 
@@ -106,7 +104,7 @@ def _batching_only_messages(original: Callable[..., Any]) -> Callable[..., Any]:
 
     @functools.wraps(original)
     def coalescing_manager(group: Any = None, device: Any = None, async_ops: bool = False) -> Any:
-        if device not in (None, torch.device("cpu")) or native_group(group) is None:
+        if native_group(group) is None or (device is not None and backends_of(group).get(torch.device(device).type) != NAME):
             return original(group, device, async_ops)
         if (caller := sys._getframe(1)).f_code.co_name == "batch_isend_irecv":
             return batch(group, device, caller.f_locals["p2p_op_list"])

@@ -31,6 +31,7 @@ class Turn:
         self.action = action
         self.number = next_number()
         self.thread = threading.get_ident()  # The hook's.
+        self.stream = sequence.stream
         self._works = works
         self.may_communicate = threading.Event()
         self.is_cancelled = False
@@ -66,6 +67,7 @@ class Sequence:
     def __init__(self, group_name: Callable[[], str], before_calls: Callable[..., None]) -> None:
         self.turns: collections.deque[Turn] = collections.deque()  # Those that nobody has waited for.
         self.group_name = group_name  # The model's.
+        self.stream: torch.Stream | None = None  # The hook's, if its buckets are on a device. Turns use it too.
         self._before_calls = before_calls
         self._last_number = 0
         self._has_reached_a_collective = False
@@ -94,6 +96,8 @@ class Sequence:
                 turn.may_communicate.set()
             late = [turn for turn in due if not _await_end(turn, end, self._limit_the_stall)]
             self.turns.extendleft(reversed(late))
+        for stream in {turn.stream for turn in due if turn.stream}:
+            torch.accelerator.current_stream(stream.device).wait_stream(stream)
         return not late
 
     def _limit_the_stall(self, turn: Turn) -> None:
@@ -127,6 +131,8 @@ def _serve(turns: queue.SimpleQueue[Turn | None], before_calls: Callable[..., No
     extension.load().call_before_calls(before_calls)
     while turn := turns.get():
         _this_thread.turn = turn
+        if turn.stream:
+            torch.accelerator.set_stream(turn.stream)
         turn.action()
         del turn.action, _unfinished[turn]  # These hold tensors, and the sequence, whose end stops this thread.
         turn.until_ended.release()
@@ -209,8 +215,9 @@ def finish(is_needed: Callable[[Turn], bool], end: float = math.inf) -> bool:
 
 def cancel_after(number: int) -> None:
     """For a backward pass that has raised. Its callbacks' collectives would race with the program's next ones."""
-    for sequence in list(_this_thread.sequences):
-        for turn in sequence.turns:
+    on_devices = [sequence for sequence in _unfinished.copy().values() if sequence.stream]  # A device has its thread.
+    for sequence in {*_this_thread.sequences, *on_devices}:
+        for turn in list(sequence.turns):
             if turn.number > number:
                 turn.is_cancelled |= not turn.may_communicate.is_set()
                 turn.may_communicate.set()

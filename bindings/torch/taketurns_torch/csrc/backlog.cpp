@@ -17,8 +17,8 @@ void Backlog::add(Task& task) {
   unsettled_.insert(entry);
   due_.emplace(task.stamp(), task.number());
   for (const Buffers::Use& use : task.buffers().uses()) {
-    if (use.is_staged() && !use.is_written()) continue;  // It has been copied already.
-    auto& index = use.is_staged() ? staged_outputs_ : use.is_written() ? outputs_in_place_ : inputs_in_place_;
+    if (use.staging.defined() && !use.is_written()) continue;  // It has been copied already.
+    auto& index = !use.is_written() ? inputs_in_place_ : use.is_staged() ? staged_outputs_ : outputs_in_place_;
     index.add(task.number(), use.footprint);
   }
 }

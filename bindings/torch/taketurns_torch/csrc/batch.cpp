@@ -45,15 +45,17 @@ c10::intrusive_ptr<c10::ivalue::Future> Batch::getFuture() {
   const c10::TypePtr type = c10::ListType::ofTensors();
   c10::List<c10::intrusive_ptr<c10::ivalue::Future>> futures(c10::FutureType::create(type));
   Tensors all;
+  std::vector<c10::Device> devices;
   for (const auto& work : works_) {
+    std::ranges::copy(work->task().devices(), std::back_inserter(devices));
     futures.push_back(work->getFuture());
     std::ranges::copy(work->task().buffers().results(), std::back_inserter(all));
   }
-  const auto results = [all](c10::ivalue::Future& collected) {
-    if (collected.hasError()) std::rethrow_exception(collected.exception_ptr());
-    return c10::IValue(all);
-  };
-  return c10::collectAll(futures)->then(results, type);
+  const auto whole = c10::make_intrusive<c10::ivalue::Future>(type, std::move(devices));
+  c10::collectAll(futures)->addCallback([whole, all](c10::ivalue::Future& collected) {
+    collected.hasError() ? whole->setError(collected.exception_ptr()) : whole->markCompleted(c10::IValue(all));
+  });
+  return whole;
 }
 
 }  // namespace taketurns::pytorch

@@ -1,9 +1,11 @@
 #include "buffers.h"
 
+#include <ATen/DeviceAccelerator.h>
 #include <ATen/EmptyTensor.h>
 #include <ATen/core/LegacyTypeDispatch.h>
 #include <ATen/ops/empty.h>
 #include <ATen/ops/from_blob.h>
+#include <c10/core/StreamGuard.h>
 #include <c10/core/impl/COW.h>
 
 #include <algorithm>
@@ -13,7 +15,7 @@ namespace taketurns::pytorch {
 namespace {
 
 void check_supported(const at::Tensor& tensor) {
-  TORCH_CHECK(tensor.is_cpu(), "taketurns supports only CPU tensors, and this one is on ", tensor.device());
+  check_device_of(tensor);
   TORCH_CHECK(!tensor.is_nested(), "taketurns does not support nested tensors");
   TORCH_CHECK(tensor.layout() == at::kStrided, "taketurns takes only dense tensors in this call, and this one is ",
               tensor.layout(), "; use to_dense()");
@@ -30,8 +32,11 @@ at::Tensor copyable(const at::Tensor& tensor) {
   const bool is_number = c10::isIntegralType(type, true) || c10::isComplexType(type) ||
                          (c10::isFloatingType(type) && tensor.element_size() > 1);
   if (is_number || tensor.element_size() > 2 || tensor.layout() != at::kStrided) return tensor;
-  return at::from_blob(tensor.data_ptr(), tensor.sizes(), tensor.strides(),
-                       tensor.element_size() == 1 ? at::kByte : at::kShort);
+  return at::for_blob(tensor.data_ptr(), tensor.sizes())
+      .strides(tensor.strides())
+      .options(tensor.options().dtype(tensor.element_size() == 1 ? at::kByte : at::kShort))
+      .target_device(tensor.device())
+      .make_tensor();
 }
 
 /// As with the built-in backends, a collective is hidden from autograd and allowed on inference tensors.
@@ -40,7 +45,8 @@ void copy_quietly(const at::Tensor& from, const at::Tensor& to) {
   copyable(to).copy_(copyable(from));
 }
 
-at::Tensor plain_like(const at::Tensor& tensor) { return at::empty(tensor.sizes(), tensor.options()); }
+/// It is on the CPU.
+at::Tensor plain_like(const at::Tensor& tensor) { return at::empty(tensor.sizes(), tensor.scalar_type()); }
 
 Input bytes_of(const at::Tensor& tensor) {
   return {static_cast<const std::byte*>(tensor.const_data_ptr()), tensor.nbytes()};
@@ -59,11 +65,13 @@ constexpr int kHalfBits = 32;
 void split_into_halves(const at::Tensor& tensor, const at::Tensor& staging) {
   const at::Tensor plain = plain_like(tensor);
   copy_quietly(tensor, plain);
-  auto* half = staging.mutable_data_ptr<int64_t>();
+  const at::Tensor halves = staging.is_cpu() ? staging : plain_like(staging);
+  auto* half = halves.mutable_data_ptr<int64_t>();
   for (const int64_t value : std::span(plain.const_data_ptr<int64_t>(), plain.numel())) {
     *half++ = value >> kHalfBits;
     *half++ = static_cast<uint32_t>(value);
   }
+  copy_quietly(halves, staging);
 }
 
 /// The averages that `tensor` is to hold, given the sums in its staging tensor.
@@ -71,7 +79,8 @@ at::Tensor divided(const at::Tensor& sums, int divisor, const at::Tensor& tensor
   if (!is_summed_in_halves(tensor, divisor)) return sums.div(divisor, "trunc");
   TORCH_CHECK(sums.numel() == 2 * tensor.numel(), "taketurns: a tensor was given other data during its collective");
   at::Tensor averages = plain_like(tensor);
-  const auto* halves = sums.const_data_ptr<int64_t>();
+  const at::Tensor on_cpu = sums.cpu();
+  const auto* halves = on_cpu.const_data_ptr<int64_t>();
   for (int64_t& average : std::span(averages.mutable_data_ptr<int64_t>(), averages.numel())) {
     average = static_cast<int64_t>(((__int128_t{halves[0]} << kHalfBits) + halves[1]) / divisor);
     halves += 2;
@@ -144,6 +153,11 @@ Reduction reduction_of(const c10d::ReduceOp& operation) {
 
 }  // namespace
 
+void check_device_of(const at::Tensor& tensor) {
+  TORCH_CHECK(tensor.is_cpu() || at::isAccelerator(tensor.device().type()),
+              "taketurns takes tensors on the CPU or an accelerator, and this one is on ", tensor.device());
+}
+
 Buffers::Arithmetic Buffers::reduce_by(const c10d::ReduceOp& operation, const at::Tensor& tensor, int ranks) {
   const Reduction reduction = reduction_of(operation);
   const DataType type = reduced_type(tensor, reduction);
@@ -161,15 +175,35 @@ at::DimVector Buffers::staged_sizes(const at::Tensor& tensor, at::IntArrayRef si
   return staged;
 }
 
-at::Tensor Buffers::staging_for(const at::Tensor& tensor, at::IntArrayRef sizes) const {
+at::Tensor Buffers::staging_for(const at::Tensor& tensor, at::IntArrayRef sizes) const try {
   return at::empty(staged_sizes(tensor, sizes), divisor_ ? tensor.options().dtype(at::kLong) : tensor.options());
+} catch (const c10::OutOfMemoryError& error) {
+  C10_THROW_ERROR(OutOfMemoryError,
+                  c10::str("taketurns: a tensor on ", tensor.device(),
+                           " is not contiguous or needs a copy for another reason, and the call has not begun: ",
+                           error.what_without_backtrace()));
 }
 
 bool Buffers::is_usable_in_place(const at::Tensor& tensor) const {
   return tensor.is_contiguous() && !tensor.is_conj() && !tensor.is_neg() && !divisor_;
 }
 
+void Buffers::note_device_of(const at::Tensor& tensor) {
+  if (tensor.is_cpu()) return;
+  if (!mirror_) mirror_ = std::make_shared<Mirror>(tensor.device());
+  TORCH_CHECK(tensor.device() == mirror_->device(), "taketurns takes tensors of one accelerator in a call, and got ",
+              mirror_->device(), " and ", tensor.device());
+  has_staging_ = true;
+}
+
+Output Buffers::memory_for(const at::Tensor& tensor, Access access) {
+  if (!tensor.is_cpu()) return mirror_->add(tensor, access != Access::write, access != Access::read);
+  if (access != Access::read) return mutable_bytes_of(tensor);
+  return {const_cast<std::byte*>(bytes_of(tensor).data()), tensor.nbytes()};
+}
+
 const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tensor staging) {
+  note_device_of(tensor);
   has_staging_ |= staging.defined();
   uses_.push_back({tensor, std::move(staging), Footprint(tensor), access, divisor_});
   return uses_.back().staging.defined() ? uses_.back().staging : tensor;
@@ -183,11 +217,11 @@ Output Buffers::target(const at::Tensor& tensor, Access access) {
   }
   results_.push_back(tensor);
   if (!is_usable_in_place(tensor) || overlaps(targets_, mutable_bytes_of(tensor))) {
-    return mutable_bytes_of(use(tensor, access, staging_for(tensor, tensor.sizes())));
+    return memory_for(use(tensor, access, staging_for(tensor, tensor.sizes())), access);
   }
   const Output bytes = mutable_bytes_of(use(tensor, access));
   if (!bytes.empty()) targets_[bytes.data()] = bytes.data() + bytes.size();
-  return bytes;
+  return memory_for(tensor, access);
 }
 
 std::vector<Output> Buffers::written(const Tensors& tensors) {
@@ -211,7 +245,7 @@ Output Buffers::updated_together(const Tensors& tensors) {
     use(tensor, Access::update, all.narrow(0, start, tensor.numel()).view(staged_sizes(tensor, tensor.sizes())));
     start += tensor.numel();
   }
-  return mutable_bytes_of(all);
+  return memory_for(all, Access::update);
 }
 
 Output Buffers::shown(const at::Tensor& tensor) {
@@ -221,11 +255,13 @@ Output Buffers::shown(const at::Tensor& tensor) {
 
 Input Buffers::read(const at::Tensor& tensor, const std::byte* in_place, size_t offset) {
   check_supported(tensor);
+  if (mirror_) in_place = mirror_->home_of(in_place);
   // A later write to a lazy clone would give it new memory, and leave this to its source.
   const bool is_shared = c10::impl::cow::is_cow_data_ptr(tensor.storage().data_ptr());
   const bool usable = is_usable_in_place(tensor) && !is_shared &&
                       (bytes_of(tensor).data() + offset == in_place || !overlaps(targets_, bytes_of(tensor)));
-  return bytes_of(use(tensor, Access::read, usable ? at::Tensor() : staging_for(tensor, tensor.sizes())));
+  return memory_for(use(tensor, Access::read, usable ? at::Tensor() : staging_for(tensor, tensor.sizes())),
+                    Access::read);
 }
 
 std::vector<Input> Buffers::read(const Tensors& tensors) {
@@ -237,12 +273,14 @@ std::vector<Input> Buffers::read(const Tensors& tensors) {
 
 Input Buffers::copy_of(const at::Tensor& tensor) {
   check_supported(tensor);
+  TORCH_INTERNAL_ASSERT(tensor.is_cpu());
   return bytes_of(use(tensor, Access::read, staging_for(tensor, tensor.sizes())));
 }
 
 void Buffers::derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute) {
   // The tensor's current entries are replaced outside the group's order, so they are treated as staged.
   has_staging_ = true;
+  note_device_of(tensor);
   for (const at::Tensor& part : {tensor._indices(), tensor._values()})
     uses_.push_back({part, part, Footprint(part), Access::replace});
   // It stands for the tensor itself, which may have no entries.
@@ -274,6 +312,7 @@ void Buffers::copy_in() const {
     is_summed_in_halves(use.tensor, use.divisor) ? split_into_halves(use.tensor, use.staging)
                                                  : copy_quietly(use.tensor, use.staging);
   }
+  if (mirror_) mirror_->mark_start();
 }
 
 std::vector<c10::Storage> Buffers::take_storages() const {
@@ -288,7 +327,20 @@ std::vector<c10::Storage> Buffers::take_storages() const {
 }
 
 void Buffers::write_back() const {
-  if (!has_staging_) return;
+  if (!mirror_) return has_staging_ ? copy_out() : void();
+  mirror_->finish();
+  if (std::ranges::none_of(uses_, [](const Use& use) { return use.staging.defined() && use.is_written(); })) return;
+  const c10::StreamGuard guard(mirror_->idle_stream());
+  copy_out();
+  mirror_->idle_stream().synchronize();
+  if (!compute_result_) return;
+  // These were allocated for that stream, which could otherwise reuse them while the caller's still needs them.
+  for (const at::Tensor& part : {results_[0]._indices(), results_[0]._values()})
+    c10::impl::getDeviceGuardImpl(part.device().type())
+        ->recordDataPtrOnStream(part.storage().data_ptr(), mirror_->home_stream());
+}
+
+void Buffers::copy_out() const {
   // Any thread may do this, and its autocast and dispatch modes must not change the results.
   const c10::impl::ForceDispatchKeyGuard no_modes(c10::default_included_set, c10::default_excluded_set);
   const at::AutoDispatchBelowADInplaceOrView hidden;

@@ -11,19 +11,21 @@
 #include <vector>
 
 #include "footprint.h"
+#include "mirror.h"
 
 namespace taketurns::pytorch {
 
 using Tensors = std::vector<at::Tensor>;
 
-/// Contiguous tensors are used where they lie, and others through a copy. It keeps them all alive. Its calls throw
-/// c10::Error for a tensor that is not supported.
+/// Contiguous tensors are used where they lie, and others through a copy on the same device. The group reaches a
+/// device's memory through a Mirror. It keeps them all alive. Its calls throw c10::Error for a tensor that is not
+/// supported.
 class Buffers {
  public:
   enum class Access : uint8_t { read, write, update, replace };
   /// One of the caller's tensors.
   struct Use {
-    bool is_staged() const { return staging.defined(); }
+    bool is_staged() const { return staging.defined() || !tensor.is_cpu(); }
     bool is_written() const { return access != Access::read; }
 
     at::Tensor tensor;
@@ -63,12 +65,14 @@ class Buffers {
   /// Makes the sparse `tensor` the only result, which write_back() fills with what `compute` makes of the outputs.
   void derive_result(const at::Tensor& tensor, std::function<at::Tensor()> compute);
 
+  /// Null if all tensors are on the CPU.
+  Mirror* mirror() const { return mirror_.get(); }
   const std::vector<Use>& uses() const { return uses_; }
   /// The caller's memory that the Group writes, or else only reads. Tensors that touch make one stretch.
   std::vector<Output> stretches_in_place(bool is_written) const;
-  /// Fills the staging tensors from the caller's tensors.
+  /// Fills the staging tensors from the caller's tensors, or tells the caller's stream to.
   void copy_in() const;
-  /// Moves the results from the copies to the caller's tensors.
+  /// Moves the results from the copies to the caller's tensors. On a device too, they are there when it returns.
   void write_back() const;
   /// Gives up the memory that the tensors had at the call. Call it once at most, after the call has ended.
   std::vector<c10::Storage> take_storages() const;
@@ -82,16 +86,24 @@ class Buffers {
   at::DimVector staged_sizes(const at::Tensor& tensor, at::IntArrayRef sizes) const;
   at::Tensor staging_for(const at::Tensor& tensor, at::IntArrayRef sizes) const;
   Output target(const at::Tensor& tensor, Access access);
+  void note_device_of(const at::Tensor& tensor);
+  /// Where the group finds a contiguous tensor.
+  Output memory_for(const at::Tensor& tensor, Access access);
+  void copy_out() const;
   /// Returns the tensor whose memory the group is to use.
   const at::Tensor& use(const at::Tensor& tensor, Access access, at::Tensor staging = {});
 
   Tensors results_;
   std::function<at::Tensor()> compute_result_;
   std::vector<Use> uses_;
+  std::shared_ptr<Mirror> mirror_;
   bool has_staging_ = false;
   std::optional<int> divisor_;                            // For an average of integers.
   std::map<const std::byte*, const std::byte*> targets_;  // Maps the start of each output to its end.
 };
+
+/// Throws c10::Error unless it is the CPU or an accelerator.
+void check_device_of(const at::Tensor& tensor);
 
 inline ElementType type_of(const at::Tensor& tensor) {
   return ElementType(c10::getDtypeNames(tensor.scalar_type()).first);

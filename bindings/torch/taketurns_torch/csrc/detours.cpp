@@ -47,6 +47,15 @@ struct Detours {
   }
 };
 
+/// The results of a device's tensors can wait in its mirror. No part of a message may have left that.
+bool hold_mirror_of(const Task& task) {
+  return task.buffers().mirror() == nullptr || task.buffers().mirror()->hold(task.is_collective());
+}
+
+void let_go_of_mirror(const Task& task) {
+  if (task.buffers().mirror() != nullptr) task.buffers().mirror()->let_go();
+}
+
 /// Joins the stretches that overlap. Those that only touch stay apart, so that each call can return by itself.
 std::vector<Copy> copies_for(const Tasks& collectives) {
   std::vector<Copy> parts;
@@ -92,6 +101,7 @@ bool begin_detour(Task& receive) {
   auto& detours = per_process<Detours>();
   return detours.change([&] {
     if (detours.by_call.contains(receive.number()) || receive.has_ended()) return true;
+    if (!hold_mirror_of(receive)) return false;
     for (const Output home : receive.buffers().stretches_in_place(true)) {
       const auto copy = std::make_shared<Copy>(Copy{home, true, {}, {receive.operation()}});
       copy->memory = std::make_unique_for_overwrite<std::byte[]>(home.size());
@@ -122,7 +132,11 @@ bool begin_detours(SharedGroup& group) {
       copy.memory = std::make_unique<std::byte[]>(copy.home.size());
       moves.push_back({copy.home, copy.memory.get()});
     }
-    if (!newest.relocate(moves)) return false;
+    if (!std::ranges::all_of(moving, [](const auto& task) { return hold_mirror_of(*task); }) ||
+        !newest.relocate(moves)) {
+      for (const auto& task : moving) let_go_of_mirror(*task);
+      return false;
+    }
     for (const auto& task : moving) detours.add(*task);
     for (Copy& copy : copies) {
       const auto shared = std::make_shared<Copy>(Copy{copy.home, copy.is_written, {}, {}, copy.memory});
@@ -158,6 +172,7 @@ void end_detour(const Task& task) {
     for (const auto& copy : detour->second.copies) {
       if ((moving = try_to_return(*copy, task.is_receive()))) return false;
     }
+    let_go_of_mirror(task);
     detours.written.remove(task.number());
     detours.by_call.erase(detour);
     return true;

@@ -13,19 +13,24 @@
 namespace taketurns::pytorch {
 namespace {
 
-/// Null unless the argument is a process group that has a backend for CPUs.
-c10::intrusive_ptr<c10d::ProcessGroup> as_cpu_group(const c10::IValue& argument) {
-  if (!argument.isCustomClass() ||
-      argument.type() != c10::getCustomClassType<c10::intrusive_ptr<c10d::ProcessGroup>>()) {
-    return nullptr;
+/// Null unless one of the arguments is a process group.
+c10::intrusive_ptr<c10d::ProcessGroup> group_among(std::span<const c10::IValue> arguments) {
+  for (const c10::IValue& argument : arguments) {
+    if (argument.isCustomClass() &&
+        argument.type() == c10::getCustomClassType<c10::intrusive_ptr<c10d::ProcessGroup>>())
+      return argument.toCustomClass<c10d::ProcessGroup>();
   }
-  const auto group = argument.toCustomClass<c10d::ProcessGroup>();
-  return std::ranges::any_of(group->getDeviceTypes(), &c10::Device::is_cpu) ? group : nullptr;
+  return nullptr;
 }
 
-bool is_group_with_this_backend(const c10::IValue& argument) {
-  const auto group = as_cpu_group(argument);
-  return group && group->getBackend(c10::DeviceType::CPU)->getBackendName() == "taketurns";
+/// The name of the backend that a call reaches. It is empty if there is none, as for the fake tensors of a compiler.
+std::string backend_reached(const c10::intrusive_ptr<c10d::ProcessGroup>& group, c10::DispatchKeySet keys) {
+  for (const c10::Device device : group ? group->getDeviceTypes() : std::vector<c10::Device>()) {
+    if (c10::toBackendComponent(c10::computeDispatchKey(std::nullopt, at::kStrided, device)) ==
+        keys.highestBackendKey())
+      return group->getBackend(device.type())->getBackendName();
+  }
+  return {};
 }
 
 /// What PyTorch's own fallback for `key` does to an argument.
@@ -43,8 +48,7 @@ void copy_lazy_views(c10::IValue& argument, c10::DispatchKey key) {
 template <c10::DispatchKey Key>
 void dispatch_lazy_views(const c10::OperatorHandle& operation, c10::DispatchKeySet keys, torch::jit::Stack* stack) {
   const auto arguments = std::span(*stack).last(operation.schema().arguments().size());
-  const bool is_on_cpu = keys.highestBackendKey() == c10::BackendComponent::CPUBit;
-  if (!is_on_cpu || std::ranges::none_of(arguments, is_group_with_this_backend)) {
+  if (backend_reached(group_among(arguments), keys) != "taketurns") {
     for (c10::IValue& argument : arguments) copy_lazy_views(argument, Key);
   }
   operation.redispatchBoxed(keys & c10::DispatchKeySet(c10::DispatchKeySet::FULL_AFTER, Key), stack);
@@ -62,8 +66,7 @@ std::optional<Envelope> envelope_of(const c10::FunctionSchema& schema, const tor
 }
 
 /// A call's work is its last result.
-void note_if_gloos(c10d::ProcessGroup& group, const c10::FunctionSchema& schema, const torch::jit::Stack& results) {
-  if (group.getBackend(c10::DeviceType::CPU)->getBackendName() != "gloo") return;
+void note_gloo_call(c10d::ProcessGroup& group, const c10::FunctionSchema& schema, const torch::jit::Stack& results) {
   if (schema.returns().empty() || !results.back().isCustomClass()) return;
   const auto work = results.back().toCustomClass<c10d::Work>();
   if (!work || (!is_message(schema) && follow_gloo_collective(group.getGroupName(), *work))) return;
@@ -71,17 +74,12 @@ void note_if_gloos(c10d::ProcessGroup& group, const c10::FunctionSchema& schema,
 }
 
 void dispatch_and_note(const c10::OperatorHandle& operation, c10::DispatchKeySet keys, torch::jit::Stack* stack) {
-  c10::intrusive_ptr<c10d::ProcessGroup> group;
-  for (const c10::IValue& argument : std::span(*stack).last(operation.schema().arguments().size())) {
-    if (!group) group = as_cpu_group(argument);
-  }
-  // Other devices, and the fake tensors of a compiler, do not reach the backend for CPUs.
+  const auto group = group_among(std::span(*stack).last(operation.schema().arguments().size()));
+  const std::string backend = backend_reached(group, keys);
   const bool is_on_cpu = keys.highestBackendKey() == c10::BackendComponent::CPUBit;
   // Here it comes before another backend, and before PyTorch's debugging wrapper, which communicates too.
-  if (group && is_on_cpu) {
-    before_a_call(group->getGroupName(), group->getBackend(c10::DeviceType::CPU)->getBackendName(),
-                  envelope_of(operation.schema(), *stack));
-  }
+  if (is_on_cpu ? !backend.empty() : backend == "taketurns")
+    before_a_call(group->getGroupName(), backend, envelope_of(operation.schema(), *stack));
   const uint64_t calls_before = SharedGroup::calls_of_this_thread();
   try {
     constexpr c10::DispatchKeySet kLater(c10::DispatchKeySet::FULL_AFTER, c10::DispatchKey::BackendSelect);
@@ -92,7 +90,7 @@ void dispatch_and_note(const c10::OperatorHandle& operation, c10::DispatchKeySet
     }
     throw;
   }
-  if (group && is_on_cpu) note_if_gloos(*group, operation.schema(), *stack);
+  if (is_on_cpu && backend == "gloo") note_gloo_call(*group, operation.schema(), *stack);
 }
 
 // A library's kernels end with it, so it is never freed.

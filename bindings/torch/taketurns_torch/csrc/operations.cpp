@@ -2,7 +2,8 @@
 
 namespace taketurns::pytorch {
 
-Operations::Operations(Group& group, const std::vector<Call>& calls) {
+Operations::Operations(Group& group, const std::vector<Call>& calls, Staging* staging) {
+  const StagingScope staged(staging);
   try {
     for (const Call& call : calls) begun_.push_back(call(group));
   } catch (const Error& error) {

@@ -12,7 +12,7 @@ class Operations {
   using Call = std::function<Operation(Group&)>;
 
   /// Makes the calls, up to the first that the group refuses.
-  Operations(Group& group, const std::vector<Call>& calls);
+  Operations(Group& group, const std::vector<Call>& calls, Staging* staging);
 
   bool has_begun() const { return !begun_.empty(); }
   /// The one that ends after the others. Some must have begun.

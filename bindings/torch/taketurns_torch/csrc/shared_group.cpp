@@ -103,6 +103,9 @@ void SharedGroup::abort(const std::string& reason) {
     last = group.barrier();
   });
   if (last) last->wait_for(kForever);
+  for (const auto& task : unfinished()) {
+    if (Mirror* const mirror = task->buffers().mirror()) mirror->cancel();
+  }
 }
 
 bool SharedGroup::has_failed() const {

@@ -92,7 +92,7 @@ class SparseSum {
 }  // namespace
 
 Backend::Result Backend::sum_sparse(const at::Tensor& tensor, const c10d::AllreduceOptions& options) {
-  TORCH_CHECK(tensor.is_cpu(), "taketurns supports only CPU tensors, and this one is on ", tensor.device());
+  check_device_of(tensor);
   TORCH_CHECK(options.reduceOp == c10d::ReduceOp::SUM, "taketurns can reduce sparse tensors only by SUM");
   Buffers entries;
   entries.derive_result(tensor, [tensor] { return tensor; });
@@ -100,7 +100,7 @@ Backend::Result Backend::sum_sparse(const at::Tensor& tensor, const c10d::Allred
   const at::AutoDispatchBelowADInplaceOrView hidden;
 
   Buffers buffers;
-  const auto sum = std::make_shared<SparseSum>(tensor.coalesce(), buffers, size_);
+  const auto sum = std::make_shared<SparseSum>(tensor.cpu().coalesce(), buffers, size_);
   buffers.derive_result(tensor, [sum] { return sum->result(); });
   // The task keeps the shared group until its last operation is done, which is after this callback.
   const auto gather = [sum, shared = group_.get(), limits = call_options(options.timeout)](Group& group) {

@@ -1,6 +1,7 @@
 #include "task.h"
 
 #include <ATen/core/jit_type.h>
+#include <c10/core/StreamGuard.h>
 #include <c10/util/ScopeExit.h>
 
 #include <algorithm>
@@ -33,14 +34,21 @@ Task::Task(Kind kind, Operations operations, Buffers buffers, std::shared_ptr<Sh
       stamp_(Callback::stamp_now()),
       operations_(std::move(operations)),
       buffers_(std::move(buffers)),
-      group_(std::move(group)) {}
+      group_(std::move(group)) {
+  if (buffers_.mirror() == nullptr) return;
+  buffers_.mirror()->run(operation(), [weak = std::weak_ptr(group_)](const std::string& fault) {
+    Completer::run(nullptr, [weak, fault] {
+      if (const auto failed = weak.lock()) failed->abort(fault);
+    });
+  });
+}
 
 uint64_t Task::last_number() { return tasks_made; }
 
 bool Task::await_end(Duration limit, Operation::Counted counted) {
   SoleWait sole(operation(), *group_);
   const auto ends_within = [&](Duration slice) {
-    if (operation().wait_for(slice, counted)) return true;
+    if (operation().wait_for(slice, counted)) return copies_end_within(slice);
     if (limit == kForever && !is_collective()) sole.after_slice();
     return false;
   };
@@ -123,15 +131,27 @@ std::exception_ptr Task::failure() const {
 c10::intrusive_ptr<c10::ivalue::Future> Task::future() {
   std::unique_lock lock(mutex_);
   if (future_) return future_;
-  future_ = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors());
+  future_ = c10::make_intrusive<c10::ivalue::Future>(c10::ListType::ofTensors(), devices());
   if (is_finished_) {  // It has no callbacks yet.
-    failure_ ? future_->setError(failure_) : future_->markCompleted(c10::IValue(buffers_.results()));
+    give_outcome(failure_);
     return future_;
   }
   lock.unlock();
   group_->backlog().add_future(*this);
   after_end({queue(), &Task::complete_future});
   return future_;
+}
+
+std::vector<c10::Device> Task::devices() const {
+  if (buffers_.mirror() == nullptr) return {};
+  return {buffers_.mirror()->device()};
+}
+
+// A future makes its users wait for the stream that is current now. The results are in place, so that should be idle.
+void Task::give_outcome(const std::exception_ptr& error) const {
+  c10::OptionalStreamGuard guard;
+  if (buffers_.mirror() != nullptr && !error) guard.reset_stream(buffers_.mirror()->idle_stream());
+  error ? future_->setError(error) : future_->markCompleted(c10::IValue(buffers_.results()));
 }
 
 bool Task::is_running_callbacks() { return completing != nullptr; }
@@ -156,7 +176,8 @@ void Task::after_end(Step step) {
       return;
     }
     Completer::run(step.queue, [step, task = std::move(*kept)] {
-      while (!task->has_ended()) std::this_thread::yield();  // It counts as done once this notice has returned.
+      while (!pytorch::has_ended(task->operation()))
+        std::this_thread::yield();  // It counts as done once this notice has returned.
       std::unique_lock lock(task->mutex_);
       if (task->is_held_) return task->put_off_.push_back(step);
       lock.unlock();
@@ -169,7 +190,7 @@ void Task::settle() {
   note_demand();
   if (is_collective()) {
     for (const auto& earlier : group_->backlog().unsettled_before(number_)) {
-      if (earlier->has_ended() && !earlier->is_held()) earlier->write_back();
+      if (pytorch::has_ended(earlier->operation()) && !earlier->is_held()) earlier->write_back();
     }
   }
   write_back();
@@ -207,7 +228,7 @@ void Task::return_to_tensors() {
   let_go();
   if (is_receive()) end_detours_over(buffers_, number_);
   end_detour(*this);
-  if (has_ended()) write_back();
+  if (pytorch::has_ended(operation())) write_back();
 }
 
 void Task::check_success() const {
@@ -222,6 +243,7 @@ void Task::write_back() {
   if (is_receive()) end_detours_over(buffers_, number_);
   end_detour(*this);
   std::call_once(written_back_, [this] {
+    copies_end_within(kForever);
     try {
       if (keeps_results_ && operation().error()) group_->note_doubt(operation(), buffers_);
       check_success();
@@ -274,8 +296,7 @@ void Task::complete_future() {
   }
   completing = this;
   try {
-    const std::exception_ptr error = failure();
-    error ? future_->setError(error) : future_->markCompleted(c10::IValue(buffers_.results()));
+    give_outcome(failure());
   } catch (const std::exception& error) {
     LOG(ERROR) << "taketurns: a future's callback failed: " << error.what();
   }

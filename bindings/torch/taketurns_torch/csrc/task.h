@@ -12,8 +12,9 @@
 
 namespace taketurns::pytorch {
 
-/// A task passes three stages. It has *ended* once the Group is done with it. It is *settled* once its results, and
-/// those of all earlier calls, are in the caller's tensors. It is *finished* once its future's callbacks have returned.
+/// A task passes three stages. It has *ended* once the Group and its Mirror are done with it. It is *settled* once its
+/// results, and those of all earlier calls, are in the caller's tensors. It is *finished* once its future's callbacks
+/// have returned.
 ///
 /// Whoever looks at a task settles it, which runs none of the caller's code. Only a Completer completes its future.
 class Task : public std::enable_shared_from_this<Task> {
@@ -37,7 +38,7 @@ class Task : public std::enable_shared_from_this<Task> {
   const Operation& operation() const { return operations_.last(); }
   const Buffers& buffers() const { return buffers_; }
 
-  bool has_ended() const { return pytorch::has_ended(operation()); }
+  bool has_ended() const { return pytorch::has_ended(operation()) && copies_end_within(Duration(0)); }
   /// Call it once the program itself has waited. Only then does a failed send or receive fail the group.
   void note_wait() const;
   /// The same, for a wait that has other tasks to get through first.
@@ -56,6 +57,8 @@ class Task : public std::enable_shared_from_this<Task> {
   std::exception_ptr failure() const;
 
   c10::intrusive_ptr<c10::ivalue::Future> future();
+  /// A future that knows of a device gives its callbacks streams, and makes its waits order the caller's after those.
+  std::vector<c10::Device> devices() const;
   bool has_future() const;
   /// Whether Python code is attached to its future, or to one that is derived from it. A sparse sum cannot outlast the
   /// interpreter either, since it has further calls to make.
@@ -92,6 +95,9 @@ class Task : public std::enable_shared_from_this<Task> {
     void (Task::*method)();
   };
 
+  bool copies_end_within(Duration limit) const {
+    return buffers_.mirror() == nullptr || buffers_.mirror()->rests_within(limit);
+  }
   bool await_end(Duration limit, Operation::Counted counted);
   /// Takes the step once the task has ended, and is not held.
   void after_end(Step step);
@@ -104,6 +110,7 @@ class Task : public std::enable_shared_from_this<Task> {
   /// Finishes a task that has ended, unless that needs a Completer.
   void advance();
   void complete_future();
+  void give_outcome(const std::exception_ptr& error) const;
   /// An earlier task that a barrier must still wait for.
   std::shared_ptr<Task> obstacle() const;
   /// Whether its callbacks wait, through any others, for themselves.

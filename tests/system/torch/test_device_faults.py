@@ -1,0 +1,229 @@
+"""Calls on an accelerator's tensors, when the device, a rank or the program gets in the way of their copies."""
+
+import os
+import signal
+import time
+from datetime import timedelta
+
+import late_device
+import pytest
+import ranks
+import torch
+import torch.distributed as dist
+from taketurns_torch import elastic
+
+VALUES = torch.arange(2_000_000.0)
+MANY = 1 << 62
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _compiled():
+    late_device.compiled()
+
+
+def join():
+    knobs = late_device.add()
+    dist.init_process_group("taketurns")
+    return knobs, VALUES.to("late")
+
+
+def wait_until(condition):
+    end = time.monotonic() + ranks.PATIENCE / 3
+    while not condition():
+        assert time.monotonic() < end
+        time.sleep(0.002)
+
+
+def copies(knobs):
+    return knobs.copies_to_host + knobs.copies_to_device
+
+
+def assert_left_alone(knobs, data):
+    before = copies(knobs)
+    data.copy_(VALUES)
+    late_device.synchronize()
+    assert torch.equal(data.cpu(), VALUES) and copies(knobs) == before
+
+
+def overlap():
+    knobs, data = join()
+    for start in (
+        lambda: dist.broadcast(data, 0, async_op=True),
+        lambda: dist.irecv(data, 0) if dist.get_rank() else dist.isend(data, 1),
+    ):
+        data.copy_(VALUES * (dist.get_rank() == 0))
+        before = copies(knobs)
+        knobs.allowed_copies = MANY if dist.get_rank() else before + 5
+        work = start()
+        if dist.get_rank():
+            wait_until(lambda: copies(knobs) > before)  # noqa: B023
+            ranks.tell(start.__code__.co_firstlineno)
+        else:
+            ranks.hear(start.__code__.co_firstlineno)
+            assert not work.is_completed()
+        knobs.allowed_copies = MANY
+        work.wait()
+        assert torch.equal(data.cpu(), VALUES) and knobs.pinned_bytes == 0
+    dist.destroy_process_group()
+
+
+def test_the_first_piece_arrives_before_the_last_is_copied():
+    ranks.run(overlap, 2)
+
+
+def pass_a_late_stream():
+    knobs, data = join()
+    other, stream = dist.new_group(), late_device.Stream()
+    with late_device.stream(stream):
+        late_device.stall()
+        work = dist.all_reduce(data, async_op=True)
+    dist.all_reduce(small := torch.ones(5).to("late"), group=other)
+    with pytest.raises(dist.DistBackendError, match="the operation goes on"):
+        work.wait(timedelta(seconds=0.05))
+    knobs.is_stalled = 0
+    work.wait()
+    assert torch.equal(data.cpu(), 2 * VALUES) and small.cpu().tolist() == [2] * 5
+    dist.destroy_process_group()
+
+
+def test_a_late_stream_holds_up_neither_the_caller_nor_other_groups():
+    ranks.run(pass_a_late_stream, 2)
+
+
+def stop_in_mid_copy(cause):
+    knobs, data = join()
+    group = ranks.world_with_timeout(1) if cause == "timeout" else dist.group.WORLD
+    knobs.allowed_copies = 3
+    work = dist.all_reduce(data, group=group, async_op=True)
+    wait_until(lambda: copies(knobs) >= 3)
+    ranks.tell(dist.get_rank())
+    ranks.hear(1 - dist.get_rank())
+    if dist.get_rank() == 1 and cause == "death":
+        os.kill(os.getpid(), signal.SIGKILL)
+    ours = elastic.native_group(group)
+    if cause == "abort" and dist.get_rank() == 1:
+        knobs.allowed_copies = MANY
+        ours.abort("it was aborted")
+        assert_left_alone(knobs, data)
+    wait_until(ours.has_failed)
+    assert work.is_completed() == (knobs.allowed_copies == MANY)  # Copies that are under way still need the tensor.
+    knobs.allowed_copies = MANY
+    with pytest.raises(dist.DistBackendError, match={"death": "rank 1"}.get(cause, cause)):
+        work.wait()
+    assert_left_alone(knobs, data)
+
+
+@pytest.mark.parametrize("cause", ["death", "abort", "timeout"])
+def test_a_call_that_fails_in_mid_copy_then_leaves_its_tensor_alone(cause):
+    ranks.run(stop_in_mid_copy, 2, cause, ends_badly=[1] if cause == "death" else [])
+
+
+def never_reach_the_call(call):
+    knobs, data = join()
+    group = ranks.world_with_timeout(1 if call == "broadcast" else ranks.PATIENCE)
+    if dist.get_rank() == 0:
+        late_device.stall()
+    if call == "broadcast":
+        with pytest.raises(dist.DistBackendError, match="timeout"):
+            dist.broadcast(data, 1, group)
+    elif dist.get_rank() == 1:
+        dist.send(data.zero_(), 0, group)
+        ranks.tell("sent")
+    else:
+        work = dist.irecv(data, 1, group)
+        ranks.hear("sent")
+        assert not work.is_completed()
+        group.abort()
+        with pytest.raises(dist.DistBackendError, match="aborted before late:1 had reached the call"):
+            work.wait()
+    knobs.is_stalled = 0
+    assert_left_alone(knobs, data)
+    assert dist.get_rank() == 1 or copies(knobs) == 0
+
+
+@pytest.mark.parametrize("call", ["broadcast", "receive"])
+def test_a_device_that_hangs_cannot_outlast_a_timeout_or_an_abort(call):
+    ranks.run(never_reach_the_call, 2, call)
+
+
+def lose_the_device(working_copies):
+    knobs, data = join()
+    if dist.get_rank() == 0:
+        knobs.working_copies = working_copies
+    with pytest.raises(dist.DistBackendError, match="a copy between the host and late:1 has failed: late: the device"):
+        dist.broadcast(data, int(working_copies == 0))
+        dist.barrier()
+
+
+@pytest.mark.parametrize("working_copies", [0, 4])
+def test_a_failed_copy_fails_the_group(working_copies):
+    ranks.run(lose_the_device, 2, working_copies)
+
+
+def run_out_of_memory():
+    knobs, data = join()
+    if dist.get_rank() == 0:
+        knobs.pinned_limit = knobs.device_limit = 1000
+        with pytest.raises(torch.OutOfMemoryError, match="8000000 bytes of pinned host memory for a tensor on late:1"):
+            dist.all_reduce(data)
+        with pytest.raises(torch.OutOfMemoryError, match="a tensor on late:1 is not contiguous.*late: out of memory"):
+            dist.all_reduce(data[::2])
+        knobs.pinned_limit = knobs.device_limit = MANY
+    with pytest.raises(RuntimeError, match="one accelerator in a call, and got late:0 and late:1"):
+        dist.all_gather([data.to("late:0"), data], data)
+    dist.all_reduce(data)
+    assert torch.equal(data.cpu(), 2 * VALUES)
+    dist.destroy_process_group()
+
+
+def test_a_call_without_memory_raises_and_can_be_repeated():
+    ranks.run(run_out_of_memory, 2)
+
+
+def go_on_without_a_rank():
+    knobs, data = join()
+    dist.barrier()
+    if dist.get_rank() == 2:
+        os.kill(os.getpid(), signal.SIGKILL)
+    with pytest.raises(dist.DistBackendError):
+        dist.all_reduce(data.clone())
+    elastic.shrink()
+    dist.all_reduce(data)
+    assert torch.equal(data.cpu(), 2 * VALUES)
+    dist.destroy_process_group()
+
+
+def test_a_shrunk_group_takes_device_tensors():
+    ranks.run(go_on_without_a_rank, 3, ends_badly=[2])
+
+
+def save_during_a_call(call):
+    knobs, data = join()
+    start = {
+        "sum": lambda: dist.all_reduce(data, async_op=True),
+        "message": lambda: dist.isend(2 * data, 0) if dist.get_rank() else dist.irecv(data, 1),
+    }[call]
+
+    def save(*_):
+        ranks.tell("handling")
+        ranks.hear("done")
+        late_device.synchronize()
+        seen.append(data.cpu())
+
+    if dist.get_rank() == 0:
+        seen = []
+        signal.signal(signal.SIGUSR1, save)
+        work = start()
+        signal.raise_signal(signal.SIGUSR1)
+        work.wait()
+        assert torch.equal(seen[0], VALUES) and torch.equal(data.cpu(), 2 * VALUES)
+    else:
+        ranks.hear("handling")
+        start().wait()
+        ranks.tell("done")
+    dist.destroy_process_group()
+
+
+@pytest.mark.parametrize("call", ["sum", "message"])
+def test_a_tensor_stays_as_it_is_during_a_signal_handler(call):
+    ranks.run(save_during_a_call, 2, call)

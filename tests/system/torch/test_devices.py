@@ -1,0 +1,279 @@
+"""Tensors on an accelerator get the bits that they would on the CPU. With TEST_DEVICE=cuda, these run on a GPU."""
+
+import contextlib
+import itertools
+import os
+
+import late_device
+import pytest
+import ranks
+import test_against_gloo as calls
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed import ReduceOp
+from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
+
+DEVICE = os.environ.get("TEST_DEVICE", "late")
+LAYOUTS = {
+    "plain": lambda values: values[: len(values) // 2],
+    "strided": lambda values: values[::2],
+    "negated": lambda values: values[: len(values) // 2]._neg_view(),
+}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _compiled():
+    if DEVICE == "late":
+        late_device.compiled()
+
+
+def join(backend="taketurns"):
+    """Returns the device's module."""
+    if DEVICE == "late":
+        late_device.add()
+    dist.init_process_group(backend)
+    return torch.get_device_module(DEVICE)
+
+
+def delay(seconds):
+    late_device.sleep(seconds) if DEVICE == "late" else torch.cuda._sleep(int(seconds * 2e9))
+
+
+def written_late(values, seconds=0.002):
+    ready, tensor = values.to(DEVICE), torch.zeros_like(values).to(DEVICE)
+    delay(seconds)
+    return tensor.copy_(ready)
+
+
+def assert_same_bits(actual, expected, case=""):
+    torch.testing.assert_close(actual, expected, rtol=0, atol=0, check_device=False, msg=lambda text: f"{case} {text}")
+
+
+class Maker(calls.Maker):
+    """The order of their addition shows in the last bits."""
+
+    def __init__(self, count, dtype, layout, is_on_device):
+        super().__init__(count, dtype, strided=False)
+        self.layout, self.is_on_device = LAYOUTS[layout], is_on_device
+
+    def __call__(self, count=None):
+        values = (50 * torch.randn(2 * (self.count if count is None else count), generator=self.random)).to(self.dtype)
+        return self.layout(written_late(values) if self.is_on_device else values)
+
+
+def on_cpu(result):
+    return [on_cpu(each) for each in result] if isinstance(result, list) else result if result is None else result.cpu()
+
+
+def compare(call, count, dtype=torch.float32, layout="plain", is_on_device=True, **options):
+    group, root = dist.group.WORLD, count % dist.get_world_size()
+    expected = call(Maker(count, dtype, layout, False), group, root, **options)
+    actual = on_cpu(call(Maker(count, dtype, layout, is_on_device), group, root, **options))
+    assert_same_bits(actual, expected, f"{call.__name__} {count} {dtype} {layout} {options}")
+
+
+def all_gather_in_place(make, group, root):
+    whole = make(make.count * group.size())
+    dist.all_gather_into_tensor(whole, whole.chunk(group.size())[group.rank()], group)
+    return whole
+
+
+def reduce_scatter_in_place(make, group, root):
+    whole = make(make.count * group.size())
+    dist.reduce_scatter_tensor(whole.chunk(group.size())[group.rank()], whole, group=group)
+    return whole
+
+
+def all_to_all_in_place(make, group, root):
+    dist.all_to_all_single(whole := make(make.count * group.size()), whole, group=group)
+    return whole
+
+
+def all_gather_into_one(make, group, root):
+    dist.all_gather([data := make()] * group.size(), make(), group)
+    return data
+
+
+def chain_without_waits(make, group, root):
+    data, other = make(), make()
+    works = [dist.broadcast(data, root, async_op=True), dist.all_reduce(data, async_op=True)]
+    works += [dist.all_reduce(data[1:], async_op=True), dist.all_reduce(other, async_op=True)]
+    dist.barrier()
+    assert all(work.is_completed() for work in works)
+    return [data, other]
+
+
+def compare_calls():
+    join()
+    for call, count in itertools.product(calls.COLLECTIVES, [0, 1001, 300_001]):
+        compare(call, count)
+    for call, count in itertools.product(calls.COLLECTIVES, [1001, 70_001]):
+        compare(call, count, layout="strided" if count > 1001 else "negated")
+        compare(call, count, is_on_device=dist.get_rank() % 2 == 1)
+    overlapping = [all_gather_in_place, reduce_scatter_in_place, all_to_all_in_place, all_gather_into_one]
+    for call, count in itertools.product([*overlapping, chain_without_waits], [7, 300_001]):
+        compare(call, count)
+    for dtype in (torch.bfloat16, torch.complex64, torch.int8, torch.int64, torch.bool):
+        compare(calls.all_reduce, 40_001, dtype, "strided", op=ReduceOp.AVG)
+    compare(calls.all_gather, 40_001, torch.float8_e5m2, "strided")
+    compare(calls.all_reduce, 10_000_001)
+    if DEVICE != "late":  # That one has no sparse tensors.
+        entries = torch.randn(50, 9).relu().to_sparse(1)
+        dist.all_reduce(actual := entries.to(DEVICE))
+        dist.all_reduce(entries)
+        assert_same_bits(actual.to_dense(), entries.to_dense())
+    dist.destroy_process_group()
+
+
+@pytest.mark.parametrize(("size", "shared_memory"), [(2, "0"), (3, "1")])
+def test_every_call(size, shared_memory):
+    ranks.run(compare_calls, size, TAKETURNS_SHARED_MEMORY=shared_memory)
+
+
+def use_streams():
+    module = join()
+    values = torch.arange(200_000.0)
+    making, using = module.Stream(), module.Stream()
+    for wait in (lambda work: work.wait(), lambda work: work.get_future().wait()):
+        with module.stream(making):
+            work = dist.all_reduce(data := written_late(values, 0.05), async_op=True)
+        with module.stream(using):
+            wait(work)
+            assert_same_bits(data.clone().cpu(), 2 * values)
+
+    def copy_late(future):
+        result = torch.empty_like(data)
+        delay(0.05)
+        return result.copy_(future.value()[0])
+
+    peer = 1 - dist.get_rank()
+    messages = [dist.P2POp(dist.irecv, torch.empty_like(data), peer), dist.P2POp(dist.isend, data, peer)]
+    for work in (dist.all_reduce(written_late(values), async_op=True), dist.batch_isend_irecv(messages)[0]):
+        copied = work.get_future().then(copy_late)
+        with module.stream(using):
+            assert_same_bits(copied.wait().cpu(), 2 * values)
+
+    # What the stream has yet to read must not be overwritten.
+    before = torch.empty_like(data)
+    delay(0.1 * dist.get_rank())
+    before.copy_(data)
+    dist.broadcast(data if dist.get_rank() else torch.zeros_like(data), 0)
+    assert_same_bits(before.cpu(), 2 * values)
+    dist.destroy_process_group()
+
+
+def test_waits_and_futures_order_streams():
+    ranks.run(use_streams, 2)
+
+
+def free_early():
+    join()
+    values = torch.arange(300_000.0)
+    for layout in LAYOUTS.values():
+        expected = layout(values).repeat(2)
+        whole = torch.empty_like(expected, device=DEVICE)
+        work = dist.all_gather_into_tensor(whole, layout(written_late(values, 0.02)), async_op=True)
+        dist.all_reduce(layout(written_late(values)), async_op=True)
+        others = [torch.full_like(values, 7).to(DEVICE) for _ in range(4)]
+        work.wait()
+        dist.barrier()
+        assert_same_bits(whole.cpu(), expected)
+        assert all(each.cpu().eq(7).all() for each in others)
+    dist.destroy_process_group()
+
+
+def test_tensors_and_works_may_be_freed_during_a_call():
+    ranks.run(free_early, 2)
+
+
+def make_model(device):
+    torch.manual_seed(0)
+    return nn.Sequential(nn.Linear(32, 256), nn.Tanh(), nn.Linear(256, 256), nn.Tanh(), nn.Linear(256, 4)).to(device)
+
+
+def train(model, device):
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01, foreach=False)
+    torch.manual_seed(1 + dist.get_rank())
+    for _ in range(4):
+        optimizer.zero_grad()
+        model(torch.randn(8, 32).to(device)).square().sum().backward()
+        optimizer.step()
+    return [(each.to_local() if hasattr(each, "to_local") else each).detach().cpu() for each in model.parameters()]
+
+
+def compare_training(wrap):
+    actual, expected = (train(wrap(make_model(device), device), device) for device in (DEVICE, "cpu"))
+    if DEVICE == "late":
+        assert_same_bits(actual, expected)
+    torch.testing.assert_close(actual, expected, rtol=0, atol=1e-3)  # A GPU multiplies in another order.
+
+
+def train_with_ddp():
+    module = join()
+
+    def ddp(hook=None, state=lambda: None, **options):
+        def wrap(model, device):
+            model = nn.parallel.DistributedDataParallel(model, bucket_cap_mb=0.05, **options)
+            if hook:
+                model.register_comm_hook(state(), hook)
+            return model
+
+        return wrap
+
+    def in_two_halves(_, bucket):
+        first, second = bucket.buffer().div_(dist.get_world_size()).tensor_split(2)
+
+        def sum_the_rest(_):
+            dist.all_reduce(total := second.clone())
+            delay(0.01) if total.device.type == DEVICE else None
+            second.copy_(total)
+            return bucket.buffer()
+
+        return dist.all_reduce(first, async_op=True).get_future().then(sum_the_rest)
+
+    compare_training(ddp())
+    compare_training(ddp(find_unused_parameters=True, gradient_as_bucket_view=True))
+    compare_training(ddp(default_hooks.fp16_compress_hook))
+    compare_training(ddp(powerSGD_hook.powerSGD_hook, lambda: powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2)))
+    for stream in (contextlib.nullcontext(), module.stream(module.Stream())):
+        with stream:
+            compare_training(ddp(in_two_halves))
+    dist.destroy_process_group()
+
+
+def test_ddp():
+    ranks.run(train_with_ddp, 3)
+
+
+def train_with_fsdp():
+    from torch.distributed.device_mesh import DeviceMesh
+    from torch.distributed.fsdp import fully_shard
+
+    def shard(model, device):
+        mesh = DeviceMesh.from_group(dist.group.WORLD, device)
+        for part in (*model[::2], model):
+            fully_shard(part, mesh=mesh)
+        return model
+
+    join()
+    compare_training(shard)
+    dist.destroy_process_group()
+
+
+def test_fsdp2():
+    ranks.run(train_with_fsdp, 3)
+
+
+def name_the_device():
+    join(f"cpu:gloo,{DEVICE}:taketurns")
+    compare(calls.pass_round, 70_001)
+    cpu_only = dist.new_group(backend="cpu:taketurns")
+    with pytest.raises(RuntimeError, match="No backend type associated"):
+        dist.all_reduce(torch.ones(3).to(DEVICE), group=cpu_only)
+    assert dist.Backend.default_device_backend_map.get(DEVICE) != "taketurns"
+    dist.destroy_process_group()
+
+
+def test_a_group_takes_only_the_devices_that_it_names():
+    ranks.run(name_the_device, 2)
