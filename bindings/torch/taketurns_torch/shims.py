@@ -104,7 +104,8 @@ def _batching_only_messages(original: Callable[..., Any]) -> Callable[..., Any]:
 
     @functools.wraps(original)
     def coalescing_manager(group: Any = None, device: Any = None, async_ops: bool = False) -> Any:
-        if native_group(group) is None or (device is not None and backends_of(group).get(torch.device(device).type) != NAME):
+        is_anothers = device is not None and backends_of(group).get(torch.device(device).type) != NAME
+        if is_anothers or native_group(group) is None:
             return original(group, device, async_ops)
         if (caller := sys._getframe(1)).f_code.co_name == "batch_isend_irecv":
             return batch(group, device, caller.f_locals["p2p_op_list"])

@@ -35,7 +35,7 @@ def compiled():
 
             flags = ["-std=c++20", "-shared", "-fPIC", *(f"-isystem{folder}" for folder in include_paths())]
             needs = [Path(torch.__file__).parent / "lib" / f"lib{name}.so" for name in ("c10", "torch_cpu")]
-            subprocess.run([os.environ.get("CXX") or "c++", *flags, _SOURCE, *needs, "-o", f"{library}.new"], check=True)
+            subprocess.run([os.environ.get("CXX", "c++"), *flags, _SOURCE, *needs, "-o", f"{library}.new"], check=True)
             os.rename(f"{library}.new", library)
     return library
 
