@@ -17,10 +17,13 @@ constexpr size_t kMaxPieceBytes = 64 << 20;
 /// See Channels::remind(). It is long, since a spare receive may stay posted for ever.
 constexpr Duration kReceiveReminder = std::chrono::milliseconds(800);
 
+/// A Staging copies some pieces while others travel.
+size_t piece_size(bool is_staged) { return is_staged ? kChunkSize : kMaxPieceBytes; }
+
 template <class Buffer, class Action>
-void for_each_piece(Buffer buffer, Action action) {
-  for (size_t start = 0; start < buffer.size(); start += kMaxPieceBytes)
-    action(buffer.subspan(start, std::min(kMaxPieceBytes, buffer.size() - start)));
+void for_each_piece(Buffer buffer, size_t piece, Action action) {
+  for (size_t start = 0; start < buffer.size(); start += piece)
+    action(buffer.subspan(start, std::min(piece, buffer.size() - start)));
 }
 
 }  // namespace
@@ -65,6 +68,8 @@ void PointToPoint::send(Input data, int destination, int tag, ElementType type, 
                         .emplace(std::pair(destination, sends_made_++),
                                  Send{pending(destination, tag, type, std::move(completion)), data})
                         .first;
+  if (Staging* const staging = send->second.completion.staging)
+    for_each_piece(data, piece_size(true), [&](Input piece) { send->second.loads.push_back(staging->load(piece)); });
   if (has_joined_) guarded([&] { announce(send->first.second, send->second); });
 }
 
@@ -72,10 +77,13 @@ void PointToPoint::signal(int peer, Kind kind, uint64_t number) {
   control_.send(peer, encode_message(Header{.kind = kind, .number = number}));
 }
 
+// A send is announced at once, to keep its order, so one that is staged cannot bring its data along.
 void PointToPoint::announce(uint64_t number, Send& send) {
-  const Header request{Kind::request_to_send, send.tag, number, send.data.size(), send.type};
+  const bool is_staged = !send.loads.empty();
+  const Header request{Kind::request_to_send, send.tag, number, send.data.size(), send.type, is_staged ? 1U : 0U};
   open(send.peer);
-  control_.send(send.peer, encode_message(request, send.data.size() <= kMaxEagerBytes ? send.data : Input()));
+  control_.send(send.peer,
+                encode_message(request, send.data.size() <= kMaxEagerBytes && !is_staged ? send.data : Input()));
   send.requests_sent = control_.messages_sent(send.peer);
   ask_if_ended(send.peer);
 }
@@ -175,7 +183,7 @@ void PointToPoint::read_control(int peer) {
     } else if (header.kind != Kind::clear_to_send) {
       on_signal(peer, header);
     } else if (const auto send = sends_.find({peer, header.number}); send != sends_.end()) {
-      on_clear_to_send(header.number, send->second);
+      on_clear_to_send(header, send->second);
     }
   }
   control_.commit(peer, is_awaited);
@@ -184,11 +192,29 @@ void PointToPoint::read_control(int peer) {
 
 // The receiver posts buffers in the order in which it clears sends, and the sender queues data in that same order, so
 // the data needs no header.
-void PointToPoint::on_clear_to_send(uint64_t number, Send& send) {
+void PointToPoint::on_clear_to_send(const Header& header, Send& send) {
   if (!membership_.roster().directory.shares_memory_with(send.peer)) transport_.suggest_burst(Bytes(send.data.size()));
-  for_each_piece(send.data, [&](Input piece) { rendezvous_.send(send.peer, {piece}); });
-  send.messages_sent = rendezvous_.messages_sent(send.peer);
-  peers_[send.peer].rendezvous_sends.push_back(number);
+  send.piece = piece_size(header.is_staged != 0 || !send.loads.empty());
+  peers_[send.peer].cleared_sends.push_back(header.number);
+  send_cleared(send.peer);
+}
+
+void PointToPoint::send_cleared(int peer) {
+  for (auto& cleared = peers_[peer].cleared_sends; !cleared.empty(); cleared.pop_front()) {
+    Send& send = sends_.at({peer, cleared.front()});
+    for (const size_t piece = send.piece; send.queued < send.data.size(); send.queued += piece) {
+      if (!send.loads.empty() && send.completion.staging->loaded() < send.loads[send.queued / piece]) return;
+      rendezvous_.send(peer, {send.data.subspan(send.queued, std::min(piece, send.data.size() - send.queued))});
+    }
+    send.messages_sent = rendezvous_.messages_sent(peer);
+    peers_[peer].rendezvous_sends.push_back(cleared.front());
+  }
+}
+
+void PointToPoint::on_loaded() {
+  guarded([&] {
+    for (const auto& [rank, peer] : peers_) send_cleared(rank);
+  });
 }
 
 void PointToPoint::advance_rendezvous(int peer) {
@@ -196,7 +222,10 @@ void PointToPoint::advance_rendezvous(int peer) {
     const std::optional<Message> piece = rendezvous_.receive(peer);
     if (!piece) break;
     const Receives::iterator receive = receives.front();
-    receive->second.missing -= piece->payload.bytes.size();
+    const size_t size = piece->payload.bytes.size();
+    if (Staging* const staging = receive->second.completion.staging)
+      staging->store(receive->second.data.last(receive->second.missing).first(size));
+    receive->second.missing -= size;
     if (receive->second.missing > 0) continue;
     receives.pop_front();
     send_receipt(receive);
@@ -238,12 +267,15 @@ void PointToPoint::match(Receives::iterator entry, const Request& request) {
   receive.number = request.header.number;
   if (request.data.bytes.size() == request.header.size) {
     std::copy_n(request.data.bytes.data(), request.data.bytes.size(), receive.data.data());  // As one memmove.
+    if (receive.completion.staging != nullptr) receive.completion.staging->store(receive.data);
     return send_receipt(entry);
   }
   receive.missing = receive.data.size();
-  for_each_piece(receive.data, [&](Output piece) { rendezvous_.post(request.peer, piece); });
+  const bool is_staged = receive.completion.staging != nullptr || request.header.is_staged != 0;
+  for_each_piece(receive.data, piece_size(is_staged), [&](Output piece) { rendezvous_.post(request.peer, piece); });
   peers_[request.peer].rendezvous_receives.push_back(entry);
-  signal(request.peer, Kind::clear_to_send, request.header.number);
+  const Header clearing{.kind = Kind::clear_to_send, .number = request.header.number, .is_staged = is_staged ? 1U : 0U};
+  control_.send(request.peer, encode_message(clearing));
 }
 
 // Receives from one peer end in the order of their receipts.

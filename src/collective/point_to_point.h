@@ -30,6 +30,8 @@ class PointToPoint {
   bool redirect(uint64_t id, Output data);
   /// Starts the operations that were called before the join had succeeded.
   void on_joined();
+  /// Some send's staging may have loaded more.
+  void on_loaded();
   /// The rank has left or died.
   void on_departure(int rank);
   /// This rank starts no more operations, so those of its peers end unless they match one that it has posted.
@@ -72,6 +74,7 @@ class PointToPoint {
     uint64_t number = 0;  // Of the send.
     uint64_t size = 0;
     ElementType type;
+    uint64_t is_staged = 0;  // In a request, by the sender. In a clearing, by either side.
   };
 
   struct Pending {
@@ -88,6 +91,9 @@ class PointToPoint {
 
   struct Send : Pending {
     Input data;
+    std::vector<uint64_t> loads;  // If it is staged: Staging::load() for each piece.
+    size_t piece = 0;             // Once it has been cleared.
+    size_t queued = 0;            // Bytes of a rendezvous.
     bool has_receipt = false;
     uint64_t requests_sent = 0;  // The control stream's count after its request.
     uint64_t messages_sent = 0;  // The rendezvous stream's count after its data, which is in use until acknowledged.
@@ -117,9 +123,12 @@ class PointToPoint {
 
   /// Each queue is in the order of its stream.
   struct Peer {
-    bool is_idle() const { return rendezvous_receives.empty() && rendezvous_sends.empty() && receipts.empty(); }
+    bool is_idle() const {
+      return rendezvous_receives.empty() && cleared_sends.empty() && rendezvous_sends.empty() && receipts.empty();
+    }
 
     std::deque<Receives::iterator> rendezvous_receives;
+    std::deque<uint64_t> cleared_sends;  // The first lacks some of its data.
     std::deque<uint64_t> rendezvous_sends;
     std::deque<Receipt> receipts;
     bool has_spoken = false;  // Since the last round of reminders.
@@ -134,7 +143,8 @@ class PointToPoint {
   void listen_to(int source);
   void read_control(int peer);
   void advance_rendezvous(int peer);
-  void on_clear_to_send(uint64_t number, Send& send);
+  void on_clear_to_send(const Header& header, Send& send);
+  void send_cleared(int peer);
   void on_request(Request request);
   Request take_unmatched(Ticket ticket);
   Receives::iterator unmatched_receive(uint64_t id);
