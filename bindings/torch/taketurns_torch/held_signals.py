@@ -27,7 +27,7 @@ from typing import Any
 
 from . import extension, interrupts
 
-_STEP = 0.05  # Seconds between two looks for a second Ctrl-C, or for a handler's end.
+_STEP = 0.05  # Seconds between two looks for a second Ctrl-C.
 _ROOM_FOR_SIGACTION = 512
 
 
@@ -181,9 +181,9 @@ class _PendingCall:
                 _wrap_present_handlers()
                 if frame and (number := _signal_that_begins(frame)):
                     _hold_tensors_during(frame)
-        except BaseException:  # From a later signal. It keeps that frame from running.
+        except BaseException:  # From a later signal. It keeps that frame from running, so its signal comes anew.
             if frame and number:
-                _unwrapped(_signal.getsignal(number))(number, frame.f_back)
+                _signal.getsignal(number)(number, frame.f_back)
             raise
         return False
 
@@ -205,19 +205,18 @@ def _signal_that_begins(frame: FrameType) -> int | None:
 
 
 def _hold_tensors_during(frame: FrameType) -> None:
-    tensors = extension.load().Hold()
-    threading.Thread(target=_end_after, args=(frame, tensors), name="taketurns-hold", daemon=True).start()
+    """Only a tracer can hear that a frame has returned or raised."""
+
+    def end_with_the_frame(_: FrameType, event: str, __: Any) -> Any:
+        if event == "return":
+            sys.settrace(outer)
+            tensors.end()
+        return end_with_the_frame
+
+    tensors, outer = extension.load().Hold(), sys.gettrace()
+    frame.f_trace = end_with_the_frame
+    sys.settrace(lambda *_: None)
     _secure(tensors)
-
-
-def _end_after(frame: FrameType, tensors: Any) -> None:
-    """A frame refuses to be cleared until it has returned or raised."""
-    while True:
-        with contextlib.suppress(RuntimeError):
-            frame.clear()
-            break
-        time.sleep(_STEP)
-    tensors.end()
 
 
 def _wrap_present_handlers() -> None:
