@@ -10,21 +10,23 @@ constexpr double kMostCredit = 1.5;
 // A drain that succeeds costs this much, or less on a shallow buffer, where a claim leaves TCP almost nothing.
 constexpr double kEmptied = 0.4;
 constexpr double kEmptiedByChance = 0.1;
-// In a flood it costs this much.
-constexpr double kEmptiedInFlood = 0.8;
 // Each period behind a short queue costs this much. TCP that pauses is therefore remembered for a few bursts.
 constexpr double kIdle = 0.02;
 
-// A drain that others have made succeed earns this part of the trust that is missing. Each sign of TCP keeps this part.
+// A drain that succeeds earns this part of the trust that is missing. Each sign of TCP keeps this part.
 constexpr double kTrustGain = 0.3;
 constexpr double kTrustKept = 0.75;
 // Overflows count for a flow with less than this part, or on a shallow buffer for one that shares the link.
 constexpr double kStarved = 0.25;
+// A flow that knows nothing of its neighbours needs only one, if the queue is this many times the usual.
+constexpr double kOverflowInUsuals = 1.5;
 // With less than half of the link, a flow shares it.
 constexpr double kShared = 0.5;
 
-// TCP cannot keep a buffer full while it loses this part, so such loss comes from claims.
-constexpr double kFlood = 0.1;
+// One claim and TCP do not keep losing this part, so there are several claims.
+constexpr double kLossAmongClaims = 0.04;
+// They keep at least this part of a deep buffer full.
+constexpr double kLeastFull = 0.25;
 // A drain leaves a flow this part of its peak, if it had that much. TCP at the link's rate keeps only what others add.
 constexpr double kTrickle = 0.05;
 constexpr double kSlack = 2.5;
@@ -41,13 +43,16 @@ void Contest::on_resume(Time now) {
   has_had_calm_burst_ |= now - law_.now > Drain::period(law_) && !has_competed_;
   drain_.on_resume((now - law_.now) / Drain::period(law_));
   claim_.on_resume(law_, now - law_.now);
+  is_opening_ = now - law_.now > law_.trip;
   law_.now = now;
 }
 
 void Contest::on_timing(const FlowSample& flow, LawView law) {
   if (flow.share.burst_number <= 1 && !competes() && law.least > kSparseLevels * law.level && law_.trip > Seconds{})
     law.elapsed = std::max(law.elapsed, std::min<Seconds>(law.now - law_.now, kSparse * law.trip));
-  if (law.peak > Rate() && claim_.has_seen_link(law))
+  // Behind a long queue, a low peak may be only what TCP leaves. Behind a usual one, the neighbours take it for the
+  // link.
+  if (law.peak > Rate() && (claim_.has_seen_link(law) || (!competes() && law.least < law.usual())))
     law.packet_time = std::min<Seconds>(flow.packet / law.peak * std::min(flow.share.part, 1.0), law.rest / 2);
   law_ = law;
   packet_ = flow.packet;
@@ -56,28 +61,29 @@ void Contest::on_timing(const FlowSample& flow, LawView law) {
   throughput_.on_timing(law, drain_.is_draining());
   overflows_.on_timing(law, periods, competes());
   if ((drain_.is_overdue() || law.trunks > 1) && overflows_.is_nearly_full(law)) count_overflow();
-  if (is_flooded() && throughput_.trip_loss() > kFlood && overflows_.is_nearly_full(law)) drain_.on_flood(law);
-  if (const auto drain = drain_.on_timing(law, {competes(), overflows_.is_calm(), trust_}))
-    drain->is_held ? on_held(drain->residue) : on_emptied();
+  if (std::exchange(is_opening_, false) && has_missed_the_end()) credit_ = 0;
+  const Drain::Stance stance{competes(), is_among_claims(), overflows_.is_calm(), trust_};
+  if (const auto drain = drain_.on_timing(law, stance))
+    drain->is_held ? on_held(drain->residue) : on_emptied(drain->residue);
   look_for_route(periods);
   const bool claims = competes() && !drain_.is_draining();
   claim_.on_timing(law, busy_flows_, claims, flow.share.burst ? flow.share.burst->fraction() : 0.5);
   if (claims && law.least < law.bare()) credit_ = std::max(0.0, credit_ - kIdle * periods);
 }
 
-bool Contest::is_flooded() const {
-  return competes() && throughput_.lasting_loss() > kFlood && !overflows_.is_shallow(law_);
+bool Contest::is_among_claims() const {
+  return competes() && throughput_.lasting_loss() > kLossAmongClaims && !overflows_.is_shallow(law_);
 }
 
-void Contest::on_emptied() {
-  const bool is_shared = throughput_.mean() * busy_flows_ < law_.peak * kShared;
-  if (is_shared && !competes() && overflows_.is_calm() && is_settled()) trust_ += kTrustGain * (1 - trust_);
-  // Those who caused a flood must not take the last of each other's claims for TCP.
-  if (is_flooded()) {
-    credit_ = std::max(0.0, credit_ - kEmptiedInFlood);
-    trust_ = 1;
-    return;
-  }
+// A flow that was computing when the others emptied the queue must not begin their contest again.
+bool Contest::has_missed_the_end() const {
+  return overflows_.is_deep(law_) && is_among_claims() && law_.least < kLeastFull * overflows_.buffer();
+}
+
+void Contest::on_emptied(Seconds residue) {
+  if (!competes() && overflows_.is_calm() && (is_settled() || overflows_.buffer() == Seconds{}))
+    trust_ += kTrustGain * (1 - trust_);
+  if (overflows_.is_deep(law_) && is_among_claims() && residue < Drain::short_queue(law_)) credit_ = 0;
   const bool is_chance = overflows_.is_shallow(law_) && !overflows_.is_calm();
   credit_ = std::max(0.0, credit_ - (is_chance ? kEmptiedByChance : kEmptied));
 }
@@ -94,12 +100,14 @@ void Contest::on_held(Seconds residue) {
 }
 
 void Contest::count_overflow() {
-  if (competes() || has_own_class_ ||
-      throughput_.mean() > claim_.link(law_) * (overflows_.is_shallow(law_) ? kShared : kStarved))
-    return;
+  const Rate link = has_had_calm_burst_ && !has_competed_ ? law_.peak : claim_.link(law_);
+  const Rate rate = std::max(throughput_.mean(), throughput_.latest(law_));
+  if (competes() || has_own_class_ || rate > link * (overflows_.is_shallow(law_) ? kShared : kStarved)) return;
   if (!overflows_.count(law_)) return;
   trust_ *= kTrustKept;
-  if (overflows_.take_proof(law_, trust_)) convict();
+  // A newcomer among claims sees their drains succeed, and would starve while it counted.
+  const bool is_newcomer = !is_settled() && trust_ == 0 && law_.least > kOverflowInUsuals * law_.trunks * law_.usual();
+  if (overflows_.take_proof(law_, trust_) || is_newcomer) convict();
 }
 
 void Contest::convict() {
@@ -138,7 +146,10 @@ double Contest::slack() const { return competes() ? kSlack : 1; }
 Rate Contest::bound(Rate pace) const {
   if (!drain_.is_draining()) return competes() ? std::max(pace, claim_.rate() / busy_flows_) : pace;
   const Rate mean = throughput_.mean();
-  return std::max({pace, mean * drain_.kept(), std::min(mean / 2, law_.peak * kTrickle)});
+  const Rate kept = std::max(mean * drain_.kept(), std::min(mean / 2, law_.peak * kTrickle));
+  // The law's pace rests on its estimate of the share, which a host that is short of cores inflates.
+  return drain_.is_strict() ? std::clamp(pace, kept, std::max(kept, std::max(mean, throughput_.latest(law_)) / 2))
+                            : std::max(pace, kept);
 }
 
 }  // namespace taketurns

@@ -38,12 +38,13 @@ class Contest {
   bool take_route_change() { return std::exchange(route_has_grown_, false); }
 
  private:
-  void on_emptied();
+  void on_emptied(Seconds residue);
   void on_held(Seconds residue);
   void count_overflow();
   void convict();
   void look_for_route(double periods);
-  bool is_flooded() const;
+  bool is_among_claims() const;
+  bool has_missed_the_end() const;
   /// A flow that TCP starves from its start also sees drains succeed, when other flows' claims empty the queue.
   bool is_settled() const { return has_had_calm_burst_ || claim_.has_seen_link(law_); }
 
@@ -58,7 +59,8 @@ class Contest {
   Bytes packet_;
   int busy_flows_ = 1;
 
-  double credit_ = 0;  // Each proof of other traffic adds to it, and each drain that succeeds takes from it.
+  double credit_ = 0;        // Each proof of other traffic adds to it, and each drain that succeeds takes from it.
+  bool is_opening_ = false;  // No timing has come since a pause of a round trip.
   bool has_competed_ = false;
   bool has_had_calm_burst_ = false;
   double trust_ = 0;  // See Drain::Stance.

@@ -56,7 +56,8 @@ void Deference::review(const Record& burst) {
   if (speed > params_.lone_speed) {
     evidence_ -= std::clamp(evidence_, 0.0, 0.5);  // It fades while bursts run as if alone.
   } else if (burst.waited == 0 && speed < kMuchLess) {
-    const bool is_apart = burst.made_its_own_queue && *burst.early_speed > kMuchLess * speed;
+    // TCP at its NIC's rate also leaves the queue empty until a burst opens, but it then overflows it.
+    const bool is_apart = burst.made_its_own_queue && !burst.has_lost && *burst.early_speed > kMuchLess * speed;
     evidence_ = std::clamp(evidence_ + (is_apart ? 1 : -params_.proofs_to_wait), std::min(evidence_, -most), most);
   }
 }
@@ -67,6 +68,7 @@ void Deference::on_ack(const AckEvent& ack) {
   const std::optional<BurstProgress>& burst = flow.share.burst;
   const bool is_same_burst = burst && flow.share.burst_number == burst_number_ && burst->fraction() < 1;
   if (is_same_burst) burst_.progress = *burst;
+  for (const Outcome& each : ack.packets) burst_.has_lost |= each.fate == Fate::lost;
   if (state_ == State::sending) return;
   for (const PathEstimate& path : ack.timings) {
     if (!first_queue_) first_queue_ = queue_ = path.queueing;

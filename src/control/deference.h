@@ -33,6 +33,7 @@ class Deference final : public Controller {
   struct Record {
     BurstProgress progress;
     std::optional<double> early_speed;
+    bool has_lost = false;
     bool made_its_own_queue = false;  ///< Its first packet met much less than later ones.
     double waited = 0;                ///< In solo times.
   };

@@ -14,15 +14,15 @@ constexpr double kCompetingQueues = 6;
 // A flow that has paused for this part of a period resumes at most this far into one, so a short burst never waits.
 constexpr double kLetGo = 0.25;
 constexpr double kPhaseAfterPause = 0.6;
-// A few flows hold up to this many levels on a trunk. Behind a longer queue a drain is due sooner.
-constexpr double kUsualLevels = 8;
 
 // A queue is short below about a quiet level, this part of a noisy one, or two packets.
 constexpr double kShortInQuietLevels = 1.05;
 constexpr double kShortInLevels = 0.7;
 // A flow joins the others' drain when the queue falls to this part of its top,
 constexpr double kFall = 0.45;
-// and this part counts as short, since a slow flow times few packets. A claim was most of the queue itself.
+// or among claims to this part, since one of several cannot lower it further.
+constexpr double kFallAmongClaims = 0.8;
+// This part counts as short, since a slow flow times few packets. A claim was most of the queue itself.
 constexpr double kDeepFall = 0.35;
 constexpr double kDeepFallOfClaim = 0.15;
 // A queue that falls to this part in a round trip is still draining.
@@ -38,20 +38,21 @@ constexpr double kNoisyMargin = 2;
 
 // Flows that are in step empty a queue within this part of a period.
 constexpr double kOverdue = 0.2;
+// After this part the law no longer sets the pace. Sooner, that slows short bursts on long paths.
+constexpr double kStrict = 0.6;
 // A drain waits for so many periods: of a competing flow, and of others. Those wait up to so many more if they trust
 // their neighbours, and if the queue is nearly short.
 constexpr double kCompetingPatience = 0.25;
-constexpr double kDeepPatience = 0.35;
 constexpr double kPatience = 1.1;
-constexpr double kTrustingPatience = 4;
+constexpr double kTrustingPatience = 2.5;
 constexpr double kNearPatience = 2.5;
 
 // A flow keeps this part of its rate in a drain, and half of that after so many round trips.
 constexpr double kKept = 0.55;
 constexpr double kTripsToHalve = 8;
-// A competing flow keeps these parts, in a usual drain and in a deep one.
+// A competing flow keeps these parts, alone and among other claims.
 constexpr double kKeptOfClaim = 0.8;
-constexpr double kKeptInFlood = 0.3;
+constexpr double kKeptAmongClaims = 0.5;
 
 }  // namespace
 
@@ -66,11 +67,13 @@ Seconds Drain::short_queue(const LawView& law) {
 }
 
 double Drain::kept() const {
-  if (stance_.competes) return is_deep_ ? kKeptInFlood : kKeptOfClaim;
+  if (stance_.competes) return stance_.is_among_claims ? kKeptAmongClaims : kKeptOfClaim;
   return kKept / height_ / (1 + trips_ / kTripsToHalve);
 }
 
 bool Drain::is_overdue() const { return is_draining_ && is_due_ && phase_ > kOverdue; }
+
+bool Drain::is_strict() const { return is_overdue() && phase_ > kStrict && stance_.is_calm && !stance_.competes; }
 
 void Drain::on_resume(double paused) {
   const bool has_let_go = paused > kLetGo && !stance_.competes;
@@ -79,15 +82,8 @@ void Drain::on_resume(double paused) {
   phase_ = phase;
 }
 
-void Drain::on_flood(const LawView& law) {
-  if (is_draining_ ? is_deep_ : ended_ > law.sent - to_duration(law.trip)) return;
-  is_draining_ = false;
-  is_deep_ = true;
-  phase_ = 1;
-}
-
 void Drain::end(Time now) {
-  is_draining_ = is_deep_ = false;
+  is_draining_ = false;
   ended_ = now;
   top_ = {};
   phase_ = 0;
@@ -95,30 +91,32 @@ void Drain::end(Time now) {
 
 std::optional<Drain::Result> Drain::on_timing(const LawView& law, const Stance& stance) {
   stance_ = stance;
-  height_ = std::max(1.0, law.least / (kUsualLevels * law.trunks * law.level));
+  height_ = std::max(1.0, law.least / (law.trunks * law.usual()));
   phase_ += law.elapsed / own_period(law);
   if (is_draining_) return goes_on(law) ? std::nullopt : conclude(law);
   wait(law);
   return std::nullopt;
 }
 
-// Each flow of a crowd has few packets in flight, so a crowd is slow to drain.
+// Behind an unusual queue a drain is due sooner. Each flow of a crowd has few packets in flight, so a crowd is slow to
+// drain.
 Seconds Drain::own_period(const LawView& law) const {
   if (stance_.competes) return kCompetingPeriod * period(law) + kCompetingQueues * std::max(law.least, Seconds{});
   return period(law) * (is_draining_ ? std::cbrt(law.slowness()) : 1 / (height_ * height_));
 }
 
-// Hashed paths' queues rise and fall apart, so each dip would look like another flow's drain, and none would empty all.
+// The queues of hashed paths or of many trunks rise and fall apart, so each dip would look like another flow's drain,
+// and none would empty all.
 void Drain::wait(const LawView& law) {
-  const bool is_vain = law.is_hashed && stance_.is_calm && !stance_.competes &&
-                       law.least < kUsualLevels * law.trunks * law.level * law.slowness();
+  const bool is_vain = (law.trunks > 2 || (law.is_hashed && stance_.is_calm)) && !stance_.competes &&
+                       law.least < law.trunks * law.usual() * law.slowness();
   if (law.least < short_queue(law) || is_vain) {
     if (!stance_.competes) phase_ = 0;
     top_ = {};
     return;
   }
   if (ended_ < law.sent - to_duration(law.trip / 2)) top_ = std::max(top_, std::min(law.queue, law.least));
-  if (phase_ < 1 && law.queue >= kFall * top_) return;
+  if (phase_ < 1 && law.queue >= (stance_.is_among_claims ? kFallAmongClaims : kFall) * top_) return;
   is_draining_ = true;
   is_due_ = phase_ >= (stance_.competes ? 0.5 : 1);
   if (is_due_) phase_ = 0;
@@ -132,7 +130,7 @@ void Drain::wait(const LawView& law) {
 // The queues of several trunks seldom empty together. One that a claim overflows outweighs the rest.
 bool Drain::is_of_trunks(const LawView& law) const {
   if (stance_.competes && !stance_.is_calm) return false;
-  return law.trunks > 1 && least_ < kUsualLevels * (law.trunks - 1) * law.level * law.slowness();
+  return law.trunks > 1 && least_ < (law.trunks - 1) * law.usual() * law.slowness();
 }
 
 bool Drain::is_proof(const LawView& law) const {
@@ -144,7 +142,7 @@ bool Drain::is_proof(const LawView& law) const {
 
 double Drain::patience(const LawView& law) const {
   if (!is_due_ || is_of_trunks(law) || !is_proof(law)) return 0;
-  if (stance_.competes) return is_deep_ ? kDeepPatience : kCompetingPatience;
+  if (stance_.competes) return kCompetingPatience;
   const double nearness = stance_.is_calm ? short_queue(law) / std::max(least_, short_queue(law)) : 0;
   return kPatience + kTrustingPatience * stance_.trust + kNearPatience * nearness * nearness;
 }
@@ -164,20 +162,22 @@ bool Drain::goes_on(const LawView& law) {
   }
   if (law.least < std::max(short_queue(law), (stance_.competes ? kDeepFallOfClaim : kDeepFall) * top_))
     emptied_ = std::min(emptied_, law.now);
-  if (emptied_ != kNever) return law.now - emptied_ < kLinger * law.trip;
-  return law.sent - to_duration(law.trip) <= waits_from_;
+  const bool waits = law.sent - to_duration(law.trip) <= waits_from_;
+  if (emptied_ == kNever) return waits;
+  if (stance_.is_among_claims && waits && least_ > short_queue(law)) emptied_ = law.now;
+  return law.now - emptied_ < kLinger * law.trip;
 }
 
 std::optional<Drain::Result> Drain::conclude(const LawView& law) {
   const double phase = phase_;
   const bool has_waited = phase >= patience(law);
   end(law.now);
-  if (emptied_ != kNever) return Result{};
+  if (emptied_ != kNever) return Result{.residue = least_};
   if (!is_due_) {
     phase_ = phase;
     return std::nullopt;
   }
-  if (is_of_trunks(law)) return Result{};
+  if (is_of_trunks(law)) return Result{.residue = least_};
   // The level moves, so a queue may seem proof only once the flow has ceased to wait.
   if (!is_proof(law) || !has_waited) return std::nullopt;
   return Result{.is_held = true, .residue = least_};

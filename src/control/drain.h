@@ -15,14 +15,15 @@ class Drain {
  public:
   /// How the flow stands toward its neighbours.
   struct Stance {
-    bool competes = false;  ///< It then drains less often, and less patiently.
-    bool is_calm = true;    ///< It has lately lost nothing.
-    double trust = 0;       ///< From 0 to 1. It waits so much longer for neighbours that have drained with it before.
+    bool competes = false;         ///< It then drains less often, and less patiently.
+    bool is_among_claims = false;  ///< Other flows compete too, and they can empty the queue only together.
+    bool is_calm = true;           ///< It has lately lost nothing.
+    double trust = 0;  ///< From 0 to 1. It waits so much longer for neighbours that have drained with it before.
   };
 
   struct Result {
     bool is_held = false;  ///< The queue has outlasted the drain.
-    Seconds residue{};     ///< The least of it.
+    Seconds residue{};     ///< The least of the queue.
   };
 
   /// It is the same for all flows on a link, or longer for one that has measured less of its rate.
@@ -32,8 +33,6 @@ class Drain {
 
   /// The period goes on after a pause of so many, or short bursts would never drain.
   void on_resume(double paused);
-  /// Begins a deep drain. Flows that claim against each other meet the same overflow, and so begin it together.
-  void on_flood(const LawView& law);
   /// Ends any drain, and begins a period.
   void end(Time now);
   /// Returns a result when a drain has shown something.
@@ -42,6 +41,8 @@ class Drain {
   bool is_draining() const { return is_draining_; }
   /// Flows that are in step would have emptied the queue by now.
   bool is_overdue() const;
+  /// The flow is about to blame others for the queue, so it must be sure that it holds none itself.
+  bool is_strict() const;
   /// The part of its recent rate that the flow keeps in the drain, so that waiting for the others costs it little.
   double kept() const;
   /// A batch that was sent then met a short queue only because of the last drain.
@@ -65,7 +66,6 @@ class Drain {
 
   // Of the latest drain.
   bool is_due_ = false;  // The flow has not only followed a fall.
-  bool is_deep_ = false;
   double trips_ = 0;
   Seconds least_{};
   Seconds step_from_{};  // The queue's top, or its latest step down from there.

@@ -12,6 +12,8 @@ constexpr double kFewestLevels = 2.6;
 constexpr Rate kFastLink = Rate::bits_per_second(3e9);
 // Drains see TCP behind a buffer of more quiet levels.
 constexpr double kShallowLevels = 6;
+// In one of this many short queues, what claims leave to TCP seldom fits a short queue.
+constexpr double kDeepBuffer = 30;
 // The count must pass the first of these on a shallow buffer, and the second for each two trunks on a deep one.
 constexpr double kShallowOverflows = 1.25;
 constexpr double kDeepOverflows = 4;
@@ -53,6 +55,7 @@ bool OverflowWatch::take_proof(const LawView& law, double trust) {
 bool OverflowWatch::is_shallow(const LawView& law) const {
   return std::max(buffer_, longest_) < kShallowLevels * law.quiet_level;
 }
+bool OverflowWatch::is_deep(const LawView& law) const { return buffer_ > kDeepBuffer * Drain::short_queue(law); }
 bool OverflowWatch::is_nearly_full(const LawView& law) const { return !is_calm() && law.least > kNearlyFull * buffer_; }
 bool OverflowWatch::is_calm() const { return calm_for_ > kCalmPeriods; }
 

@@ -21,6 +21,7 @@ class OverflowWatch {
   /// The queue at the latest losses.
   Seconds buffer() const { return buffer_; }
   bool is_shallow(const LawView& law) const;
+  bool is_deep(const LawView& law) const;
   bool is_nearly_full(const LawView& law) const;
   /// The flow has lost nothing for a few periods between drains.
   bool is_calm() const;

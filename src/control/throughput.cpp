@@ -17,6 +17,7 @@ constexpr int kFewestPackets = 6;  // One loss among fewer says little.
 void Throughput::on_resume(Time now, Seconds period, bool forgets) {
   if (forgets) mean_ = mean_ * faded(1, (now - timed_) / period);
   timed_ = now;
+  has_paused_ = !forgets;
   in_trip_ = lost_in_trip_ = {};
 }
 
@@ -30,7 +31,7 @@ void Throughput::on_timing(const LawView& law, bool is_draining) {
   lost_in_trip_ = lost_in_trip_ * std::exp(-trips);
   fresh_ = std::exchange(pending_, {});
   const Seconds time = std::max<Seconds>(law.now - std::exchange(timed_, law.now), Seconds(1e-9));
-  if (is_draining) return;
+  if (std::exchange(has_paused_, false) || is_draining) return;
   const Seconds period = Drain::period(law);
   const double gain = 1 - std::exp(-time / period);
   const Rate rate = fresh_ / time;

@@ -25,15 +25,15 @@ class Throughput {
   /// What the latest timing added.
   Bytes fresh() const { return fresh_; }
 
-  /// The part lost in about the last round trip, and in a dozen. A claim's first overflow is heavy, since TCP takes a
-  /// round trip to back off, so each round trip counts only up to a limit.
-  double trip_loss() const { return trip_loss_; }
+  /// The part lost in about a dozen round trips. A claim's first overflow is heavy, since TCP takes a round trip to
+  /// back off, so each round trip counts only up to a limit.
   double loss() const { return loss_; }
   /// The part lost in many round trips, with no such limit.
   double lasting_loss() const { return lasting_loss_; }
 
  private:
   Time timed_;
+  bool has_paused_ = false;  // The first round trip after that delivers nothing, whatever the rate.
   Bytes pending_;
   Bytes fresh_;
   Bytes in_trip_;

@@ -72,6 +72,19 @@ class ContestOfAFlow : public testing::Test {
     }
   }
 
+  /// It loses so many packets in each millisecond. Ten is as much as several claims cause.
+  void compete_for_a_deep_buffer(int lost) {
+    begin();
+    meet_nobody(100ms);
+    meet_tcp(100ms);
+    for (int each = 0; each < 2000 || is_draining(); ++each) {
+      meet(1ms, 10ms, 10ms);
+      lose(each % 50 == 0 ? 1 : lost);
+    }
+    while (!is_draining()) step({10ms});
+    while (is_draining()) step({10ms});
+  }
+
   void lose(int packets) {
     for (int each = 0; each < packets; ++each) contest_->on_outcome({Fate::lost, flow_.packet});
   }
@@ -143,6 +156,34 @@ TEST_F(ContestOfAFlow, KeepsPartOfItsRateInADrain) {
   while (!is_draining()) step({1ms, 1});
   EXPECT_GT(claim(), 0.4);
   EXPECT_LT(claim(), 0.7);
+}
+
+TEST_F(ContestOfAFlow, HalvesItsRateBeforeItBlamesOthersWhateverTheLawAsks) {
+  meet_nobody(100ms);
+  while (!is_draining()) step({1ms, 1});
+  EXPECT_EQ(contest_->bound(kLink), kLink);
+  meet(15ms, 1ms, 1ms);
+  ASSERT_FALSE(has_competed_);
+  EXPECT_LT(contest_->bound(kLink) / kLink, 0.51);
+}
+
+TEST_F(ContestOfAFlow, WaitsAsLongAsItsNeighboursOnASlowLinkThoughItHasNeverHadIt) {
+  peak_ = kLink / 20;
+  meet(100ms, 1200us, 1200us);
+  EXPECT_FALSE(has_competed_);
+}
+
+TEST_F(ContestOfAFlow, DoesNotDrainTheUsualQueuesOfManyTrunks) {
+  trunks_ = 3;
+  meet_crowd(200ms);
+  meet(30ms, 2ms, 0ms);
+  EXPECT_EQ(drains_, 0);
+}
+
+TEST_F(ContestOfAFlow, LearnsToTrustInItsFirstBurst) {
+  meet_crowd(300ms);
+  meet_tcp(50ms);
+  EXPECT_FALSE(has_competed_);
 }
 
 TEST_F(ContestOfAFlow, NeverCompetesBehindAQueueThatEmptiesInEachDrainHoweverHigh) {
@@ -298,19 +339,48 @@ TEST_F(ContestOfAFlow, RemembersTcpForAWhileBehindNoQueue) {
   EXPECT_FALSE(contest_->competes());
 }
 
-TEST_F(ContestOfAFlow, DrainsDeeplyAtEachOverflowWhileLossStaysHeavy) {
-  const auto drains_with = [&](int lost) {
-    begin();
-    meet_nobody(100ms);
-    meet_tcp(100ms);
-    for (int each = 0; each < 4000; ++each) {
-      if (each == 2000) drains_ = 0;
-      meet(1ms, 4ms, 4ms);
-      lose(lost);
-    }
-    return drains_;
+TEST_F(ContestOfAFlow, JoinsADrainAtASmallFallOnlyAmongOtherClaims) {
+  for (const int lost : {0, 10}) {
+    compete_for_a_deep_buffer(lost);
+    meet(20ms, 10ms, 10ms);
+    ASSERT_FALSE(is_draining());
+    step({7ms});
+    EXPECT_EQ(is_draining(), lost > 0);
+  }
+}
+
+TEST_F(ContestOfAFlow, YieldsAtOnceWhenSeveralClaimsHaveEmptiedADeepBuffer) {
+  const auto competes_after_a_fall_to = [&](Seconds residue, int lost) {
+    compete_for_a_deep_buffer(lost);
+    while (!is_draining()) step({10ms});
+    for (Seconds queue = 10ms; is_draining(); queue = std::max(queue * 0.98, residue)) step({queue});
+    return contest_->competes();
   };
-  EXPECT_GT(drains_with(10), 2 * drains_with(0));
+  EXPECT_FALSE(competes_after_a_fall_to(0ms, 10));
+  EXPECT_TRUE(competes_after_a_fall_to(1ms, 10));
+  EXPECT_TRUE(competes_after_a_fall_to(0ms, 0));
+}
+
+TEST_F(ContestOfAFlow, DoesNotRenewAContestThatEndedWhileItComputed) {
+  const auto competes_behind = [&](Seconds queue, int lost) {
+    compete_for_a_deep_buffer(lost);
+    pause();
+    step({queue});
+    return contest_->competes();
+  };
+  EXPECT_FALSE(competes_behind(1ms, 10));
+  EXPECT_TRUE(competes_behind(6ms, 10));
+  EXPECT_TRUE(competes_behind(1ms, 0));
+}
+
+TEST_F(ContestOfAFlow, CompetesAtTheFirstOverflowOfALongQueueOnlyAsANewcomer) {
+  for (const bool is_new : {true, false}) {
+    begin();
+    if (!is_new) meet_crowd(100ms);
+    meet(5ms, 4ms, 4ms, 0.01);
+    lose(1);
+    EXPECT_EQ(contest_->competes(), is_new);
+  }
 }
 
 TEST_F(ContestOfAFlow, CompetesBesideASawtoothThatEmptiesBeforeAnyDrainIsDue) {
