@@ -5,6 +5,7 @@ import ctypes
 import time
 import types
 
+import late_device
 import pytest
 import ranks
 import taketurns_torch
@@ -103,6 +104,37 @@ def end_the_state(how):
 @pytest.mark.parametrize("how", ["wait", "future", "poll", "exception", "end", "nothing"])
 def test_computing_ends_in_every_wait(how):
     ranks.run(end_the_state, 2, how, TAKETURNS_SHARED_MEMORY="0")
+
+
+def run_ahead_of_a_device(catches_up):
+    knobs = late_device.add()
+    dist.init_process_group("taketurns")
+    taketurns_torch.set_computing(True)
+    dist.all_reduce(torch.ones(500_000))
+    taketurns_torch.set_computing(False)
+    dist.barrier()
+    works, gradient, value = [], torch.ones(50_000).to("late"), torch.ones(1).to("late").requires_grad_()
+
+    def hook(_):
+        works.append(dist.all_reduce(gradient, async_op=True))
+        late_device.stall()
+
+    value.register_hook(hook)
+    value.backward(torch.ones_like(value))
+    works[0].wait()
+    if catches_up:
+        knobs.is_stalled = 0
+        dist.all_reduce(torch.ones(1).to("late"))  # Its copies come after the hint.
+    time.sleep(0.5)
+    taketurns_torch.set_computing(True)
+    assert (expected_bytes() < 1_000_000) == catches_up
+    knobs.is_stalled = 0
+
+
+@pytest.mark.parametrize("catches_up", [False, True])
+def test_computing_ends_with_the_devices_pass_and_not_the_hosts(catches_up):
+    late_device.compiled()
+    ranks.run(run_ahead_of_a_device, 2, catches_up, TAKETURNS_SHARED_MEMORY="0")
 
 
 def train_with_reentrant_checkpoints():

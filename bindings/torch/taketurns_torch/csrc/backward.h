@@ -6,8 +6,8 @@
 namespace taketurns::pytorch {
 
 /// Call it before each collective that does not block. From the first of a backward pass, the job counts as computing
-/// until this thread waits, or the pass ends.
-void note_hand_over(const SharedGroup& group);
+/// until this thread waits, or the pass ends. The mirror is the call's, or null.
+void note_hand_over(const SharedGroup& group, const Mirror* mirror);
 /// This thread is about to wait for a call.
 void note_end_of_computing() noexcept;
 
