@@ -6,11 +6,12 @@ It checks collectives and DDP's parameters, times both transports, kills a rank,
 writes a trace to OUT_FOLDER.
 A failed step does not stop the others. Name steps after OUT_FOLDER to run only those.
 The step `classes` checks the two-class plugin over the TCP plugin.
-The steps `backend*` need the package taketurns_torch, and run that backend with CUDA tensors, beside Gloo.
+The steps `hints` and `backend*` need the wheel. The last run the PyTorch backend with CUDA tensors, beside Gloo.
 """
 
 import ctypes
 import hashlib
+import importlib
 import json
 import os
 import re
@@ -72,10 +73,12 @@ def check_collectives(rank: int, counts: list[int], group: Any = None) -> None:
         assert torch.equal(swapped, gathered), f"all-to-all of {count}"
 
 
-def train(rank: int, steps: int, width: int) -> dict[str, Any]:
+def train(rank: int, steps: int, width: int, gives_hints: bool = False) -> dict[str, Any]:
     torch.manual_seed(0)
     layers = [layer for _ in range(6) for layer in (torch.nn.Linear(width, width), torch.nn.Tanh())]
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Sequential(*layers).cuda())
+    if gives_hints:
+        importlib.import_module("taketurns_nccl").give_hints(model)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.05)
     torch.manual_seed(1 + rank)
     times = []
@@ -175,6 +178,7 @@ JOBS: dict[str, Callable[[int], dict[str, Any]]] = {
     "both-speeds": lambda _: speed("cuda") | speed("cpu"),
     "both-devices": use_both_devices,
     "ddp": lambda rank: train(rank, 20, 2048),
+    "hinted-ddp": lambda rank: train(rank, 20, 2048, gives_hints=True),
     "trace": trace,
     "kill": lose_a_rank,
     "exit": broadcast_and_exit,
@@ -218,8 +222,8 @@ def results(job: str, transport: str, out: Path, **variables: str) -> list[dict[
     return [json.loads(output.split("RESULT")[1].splitlines()[0]) for output in outputs]
 
 
-def compare_ddp(out: Path) -> None:
-    ranks = results("ddp", "taketurns", out) + results("ddp", "sockets", out)
+def compare_ddp(out: Path, job: str = "ddp") -> None:
+    ranks = results(job, "taketurns", out) + results("ddp", "sockets", out)
     assert len({rank["parameters"] for rank in ranks}) == 1, "DDP's parameters differ"
 
 
@@ -272,6 +276,7 @@ def time_the_backend(out: Path) -> None:
 STEPS: dict[str, Callable[[Path], object]] = {
     "check": lambda out: [results("check", "taketurns", out, **channels) for channels in CHANNELS],
     "ddp": compare_ddp,
+    "hints": lambda out: compare_ddp(out, "hinted-ddp"),
     "speed": compare_speed,
     "trace": lambda out: results("trace", "trace", out),
     "kill": name_a_dead_rank,
