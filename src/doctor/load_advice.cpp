@@ -71,6 +71,22 @@ Finding judge_buffer(const Load& load) {
                       to_string(load.queue), to_string(queued))};
 }
 
+// Weights act only through a queue that the jobs have in common.
+Finding judge_sharing(const Direction& way) {
+  const Load load = way.beside_idle_ports.value_or(Load());
+  if (!load.marked_queue || load.overran_receiver || load.queue < std::max(kShortestBuffer, 4 * way.jitter))
+    return {"sharing", Verdict::unknown, "No queue was built that could show whether jobs would share it."};
+  const std::string text = fmt::format("Some ports built a queue of {}, and packets from others waited {}.",
+                                       to_string(load.queue), to_string(*load.marked_queue));
+  if (*load.marked_queue > load.queue / 2) {
+    return {"sharing", Verdict::ok,
+            text + " So jobs between these hosts share one queue. A queue for each host would not show here."};
+  }
+  return {"sharing", Verdict::note,
+          text + " So ports have separate queues, as under fq_codel, and jobs find their turns slowly or not at all.",
+          "Give the jobs one FIFO queue at the narrowest link."};
+}
+
 // Data is not ECN-capable, so a queue that would mark TCP's packets drops it instead.
 std::optional<Finding> judge_early_drops(const Load& load) {
   if (!load.drops_from || load.queue < 4 * kShortestBuffer || *load.drops_from > load.queue / 4) return std::nullopt;
@@ -97,10 +113,11 @@ std::optional<Finding> judge_packet_limit(const Direction& way, const Load& load
 std::vector<Finding> judge_load(const End& from) {
   if (const std::optional<std::string> reason = why_inconclusive(from.outbound)) {
     return {judge_lower_bound(from, *reason),
-            {"queue", Verdict::unknown, "No buffer was filled, so none was measured."}};
+            {"queue", Verdict::unknown, "No buffer was filled, so none was measured."},
+            judge_sharing({})};
   }
   const Load& load = from.outbound.load.value();
-  std::vector findings{judge_rate(from, load.delivery_rate), judge_buffer(load)};
+  std::vector findings{judge_rate(from, load.delivery_rate), judge_buffer(load), judge_sharing(from.outbound)};
   for (const std::optional<Finding>& finding : {judge_early_drops(load), judge_packet_limit(from.outbound, load)}) {
     if (finding) findings.push_back(*finding);
   }
