@@ -359,7 +359,8 @@ void RateLaw::on_receiver_overflow(Time now) {
 
 ControllerStatus RateLaw::status() const {
   return {.guard = contest_.state(),
-          .policer_rate = Rate::bytes_per_second(losses_.policer() ? losses_.policer()->rate() * packet_ : 0)};
+          .policer_rate = Rate::bytes_per_second(losses_.policer() ? losses_.policer()->rate() * packet_ : 0),
+          .noise = from_seconds(noise_.mean())};
 }
 
 // The pace does the work. The window only stops a flow whose Acks have ceased.
