@@ -286,7 +286,7 @@ def test_rate_and_buffer_of_a_narrow_link(world):
     load = report.forward["load"]
     assert 50e6 < load["delivery_rate"] < 110e6
     assert 30e6 < load["queue"] < 80e6
-    assert [report.verdict(topic) for topic in ["rate", "queue", "DSCP"]] == ["change", "ok", "note"]
+    assert [report.verdict(topic) for topic in ["rate", "queue", "DSCP"]] == ["ok", "ok", "note"]
     assert 25e6 < report.back["load"]["delivery_rate"] < 55e6
     assert "formed in the sending host" in report.finding("queue", BACK)["text"]
 

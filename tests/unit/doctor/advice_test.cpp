@@ -265,11 +265,9 @@ TEST_F(Advice, HeavyLossHidesTheRate) {
   EXPECT_THAT(on("rate"), says(Verdict::unknown, "loses too much"));
 }
 
-TEST_F(Advice, JitterIsRelativeToTheBudget) {
-  way.jitter = 500us;
-  EXPECT_EQ(on("delay").verdict, Verdict::ok);
-  settings.queue_budget = 1ms;
-  EXPECT_EQ(on("delay").verdict, Verdict::change);
+TEST_F(Advice, JitterIsStatedAndNeedsNoChange) {
+  way.jitter = 3ms;
+  EXPECT_THAT(on("delay"), says(Verdict::ok, "varies by 3ms"));
 }
 
 TEST_F(Advice, JobsShareAQueueIfIdlePortsWaitInIt) {
@@ -308,11 +306,13 @@ TEST_F(Advice, Dscp) {
   EXPECT_EQ(on("DSCP").verdict, Verdict::note);
 }
 
-TEST_F(Advice, RateIsComparedWithTheSettingOrElseTheNic) {
+TEST_F(Advice, OnlyAStatedRateBelowThePathsNeedsAChange) {
   host.nic_rate = Rate::bits_per_second(100e9);
-  EXPECT_THAT(on("rate"), says(Verdict::change, "the NIC states 100Gbit", "TAKETURNS_NIC_RATE=10Gbit"));
+  EXPECT_THAT(on("rate"), says(Verdict::ok, "carries 10Gbit."));
   host.nic_rate.reset();
-  EXPECT_THAT(on("rate"), says(Verdict::note, "states no rate", "TAKETURNS_NIC_RATE=10Gbit"));
+  EXPECT_THAT(on("rate"), says(Verdict::ok, "carries 10Gbit."));
+  host.nic_rate = Rate::bits_per_second(1e9);
+  EXPECT_THAT(on("rate"), says(Verdict::change, "the NIC states 1Gbit", "TAKETURNS_NIC_RATE=10Gbit"));
   settings.nic_rate = kLinkRate * 1.1;
   EXPECT_EQ(on("rate").verdict, Verdict::ok);
   settings.nic_rate = kLinkRate / 2;
