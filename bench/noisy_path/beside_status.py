@@ -2,7 +2,7 @@
 """Checks `taketurns status` against the clocks of run.py's jobs, on its paths and under both policies.
 
 Run it as root, after building `noisy_path` and `taketurns_program`. The truth is the time by which a job's calls exceed
-those of a lone job. It exits with 1 if over a twentieth of a row's figures are over 5 points off, or a verdict is wrong.
+those of a lone job. It exits with 1 if a twentieth of a row's figures are over 5 points off, or a verdict is wrong.
 """
 
 import argparse
@@ -62,6 +62,8 @@ def judge(case: Case, program: Path, folder: Path) -> tuple[list[float], list[bo
     errors, wrong = [], []
     for now, report in reports:
         for job, said in zip(jobs, report["jobs"], strict=True):
+            if not said["lost_is_known"]:
+                continue
             first, last = now + said["judged_from"], now + said["judged_until"]
             call = fmean(ended - began for began, ended in job if first < (began + ended) / 2 < last)
             errors.append(said["lost_fraction"] - (call - alone) / (call + case.compute))

@@ -1,6 +1,7 @@
 #include "status/history.h"
 
 #include <numeric>
+#include <tuple>
 
 #include "status/findings.h"
 

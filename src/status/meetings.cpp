@@ -9,6 +9,7 @@ namespace {
 
 // Lost time is that of the last so many seconds, or bursts if those take longer. Evidence may be twice as old.
 constexpr double kJudged = 30;
+constexpr double kLately = 8;
 constexpr size_t kMinBursts = 3;
 constexpr double kPeriodsShown = 4;
 constexpr int kMomentsOfABurst = 32;
@@ -131,8 +132,8 @@ void measure(const std::vector<Traffic>& all, Traffic& job, const std::vector<Sa
   }
   const double trips = job.history.is_periodic ? kTripsOfABurst * job.history.round_trip : 0;
   std::vector<std::pair<double, double>> lone_rates;
-  std::vector<Sent> shared;
-  double bursts = 0, busy = 0, bytes = 0, lone_bytes = 0;
+  std::vector<std::pair<Sent, bool>> shared;  // And whether each is one of the latest.
+  double bursts = 0, busy = 0, bytes = 0, lone_bytes = 0, lately = 0;
   for (size_t end = cuts.size() - 1; end > 0; --end) {
     const Sent burst = job.history.between(cuts[end - 1], cuts[end]);
     const bool is_alone = overlap_of(all, job, cuts[end - 1], cuts[end], kMomentsOfABurst) < 0.1;
@@ -141,8 +142,10 @@ void measure(const std::vector<Traffic>& all, Traffic& job, const std::vector<Sa
       lone_bytes += burst.bytes;
     }
     if (job.judged >= kJudged && bursts >= kMinBursts) continue;
-    if (!is_alone) shared.push_back(burst);
+    const bool is_latest = job.judged < kLately || bursts < kMinBursts;
+    if (!is_alone) shared.emplace_back(burst, is_latest);
     job.judged = cuts.back() - cuts[end - 1];
+    if (is_latest) lately = job.judged;
     bytes += burst.bytes;
     busy += burst.busy;
     ++bursts;
@@ -153,9 +156,15 @@ void measure(const std::vector<Traffic>& all, Traffic& job, const std::vector<Sa
   const bool has_lone_bursts = shared.empty() || lone_bytes > (kMinBursts - 0.5) * bytes / bursts;
   job.path_rate =
       std::max(has_lone_bursts ? weighted_quantile(lone_rates, 0.75) : path_rate_of(all, job, samples), bytes / busy);
-  for (const Sent& burst : shared)
-    job.lost_part += (burst.busy - trips - burst.bytes / job.path_rate) * (1 - burst.overlapped / burst.busy);
-  job.lost_part = std::max(job.lost_part, 0.0) / job.judged;
+  // A job that has shown no pauses may only be in its first bursts.
+  const bool is_settled = job.history.is_periodic ? bursts >= kMinBursts : busy > std::max(kLately, 0.9 * job.judged);
+  job.knows_loss = is_settled || job.rivals.empty();
+  for (const auto& [burst, is_latest] : shared) {
+    const double lost = (burst.busy - trips - burst.bytes / job.path_rate) * (1 - burst.overlapped / burst.busy);
+    job.lost_part += lost / job.judged;
+    job.lately_lost_part += is_latest ? lost / lately : 0;
+  }
+  for (double* part : {&job.lost_part, &job.lately_lost_part}) *part = job.knows_loss ? std::max(*part, 0.0) : 0;
   job.sending_part = busy / job.judged;
   job.period = job.judged / bursts;
   job.burst_bytes = bytes * job.history.senders / bursts;

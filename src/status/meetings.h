@@ -14,8 +14,10 @@ struct Traffic {
   double period = 0;       ///< The mean time from one burst to the next. Zero if it has sent nothing.
   double burst_bytes = 0;  ///< Of all its ranks.
   double sending_part = 0;
-  double lost_part = 0;  ///< It would not have needed this time without its rivals.
-  double path_rate = 0;  ///< What each sender would get without them, in bytes a second.
+  double lost_part = 0;         ///< It would not have needed this time without its rivals.
+  double lately_lost_part = 0;  ///< The same in the last few seconds.
+  bool knows_loss = false;      ///< Otherwise it has sent too little, and those two are zero.
+  double path_rate = 0;         ///< What each sender would get without them, in bytes a second.
 };
 
 /// Some jobs, and their last few periods, which are both drawn and judged.

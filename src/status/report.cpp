@@ -47,9 +47,13 @@ std::string describe_job(const Report& report, size_t index, bool shows_user) {
     const bool is_upper_bound = traffic.lost_part > 0 && (job.ranks.front().groups.empty() || job.has_both_backends());
     const std::string bursts = fmt::format("{} every {}, ", to_string(Bytes(1) * std::min(traffic.burst_bytes, 1e18)),
                                            time_text(traffic.period));
-    text += fmt::format("  It sends {}for {:.0f}% of its time, and loses {}{:.1f}% of its time to other jobs.\n",
-                        traffic.history.is_periodic ? bursts : "", 100 * traffic.sending_part,
-                        is_upper_bound ? "at most " : "", 100 * traffic.lost_part);
+    std::string loss = fmt::format("loses {}{:.1f}% of its time to other jobs", is_upper_bound ? "at most " : "",
+                                   100 * traffic.lately_lost_part);
+    if (std::abs(traffic.lately_lost_part - traffic.lost_part) > 0.03)
+      loss += fmt::format(". Over the last {} that was {:.1f}%", time_text(traffic.judged), 100 * traffic.lost_part);
+    text += fmt::format("  It sends {}for {:.0f}% of its time, and {}.\n", traffic.history.is_periodic ? bursts : "",
+                        100 * traffic.sending_part,
+                        traffic.knows_loss ? loss : "has sent too little to show what it loses");
   }
   return text;
 }
@@ -158,6 +162,8 @@ std::string to_json(const Report& report) {
                            {"burst_bytes", traffic.history.is_periodic ? std::round(traffic.burst_bytes) : 0},
                            {"sending_fraction", traffic.sending_part},
                            {"lost_fraction", traffic.lost_part},
+                           {"lately_lost_fraction", traffic.lately_lost_part},
+                           {"lost_is_known", traffic.knows_loss},
                            {"judged_from", traffic.judged_until - traffic.judged},
                            {"judged_until", traffic.judged_until}});
   }

@@ -17,6 +17,7 @@ constexpr double kMaxDuration = 1800;
 // The scale keeps the simulation to about this many bytes, unless a burst would then have too few packets.
 constexpr double kBytesToPlay = 4e9;
 constexpr double kMinScaledBurst = 500e3;
+constexpr double kNearlyTheLink = 0.8;
 constexpr double kUsualBuffer = 0.01;
 constexpr double kMbitOnTheWire = 8e-6 * 1.05;  // For each byte a second of payload.
 
@@ -53,6 +54,12 @@ std::string to_scenario(const Report& report) {
     }
   }
   std::map<size_t, std::pair<double, double>> links;  // Each one's rate and round trip.
+  for (size_t job = 0; job < traffic.size(); ++job) {
+    if (traffic[job].period == 0) continue;
+    auto& [rate, trip] = links[partition.root(job)];
+    rate = std::max(rate, traffic[job].path_rate);
+    trip = std::max(trip, traffic[job].history.round_trip);
+  }
   std::set<std::string> names;
   std::string jobs;
   double duration = 0, bytes_per_second = 0, greatest_scale = HUGE_VAL, top_rate = 0, buffer = kUsualBuffer, noise = 0;
@@ -62,7 +69,6 @@ std::string to_scenario(const Report& report) {
     if (own.burst_bytes < history.senders || own.period == 0) continue;
     const size_t link = partition.root(job);
     const double burst = own.burst_bytes / history.senders;
-    links[link] = {std::max(links[link].first, own.path_rate), std::max(links[link].second, history.round_trip)};
     top_rate = std::max(top_rate, own.path_rate);
     duration = std::min(kMaxDuration, std::max(duration, kIterations * own.period));
     bytes_per_second += own.burst_bytes / own.period;
@@ -74,21 +80,21 @@ std::string to_scenario(const Report& report) {
     for (const Flow& flow : report.jobs[job].flows) noises.emplace_back(flow.noise, flow.bytes);
     buffer = std::max(buffer, weighted_quantile(queues, 0.995));
     noise = std::max(noise, weighted_quantile(noises, 0.5));
-    const double compute = std::max(0.0, own.period * (1 - own.lost_part) - burst / own.path_rate - history.round_trip);
+    // Equal jobs must come out equal, or they would drift through each other. So a rate near the link's is the link's.
+    const double rate = own.path_rate > kNearlyTheLink * links[link].first ? links[link].first : own.path_rate;
+    const double compute = std::max(0.0, own.period * (1 - own.sending_part));
     jobs += fmt::format(
         "\n[[job]]\nname = {0}\nworkers = [\"left{1}\", \"right{1}\"]\npattern = \"{2}\"\nnic = \"{7:.3f}Mbit\"\n"
         "compute = \"{3:.3f}ms\"\njitter = \"{4:.3f}ms\"\nburst = \"{5:.0f}B\"\nstart = \"{6:.3f}ms\"\n",
         scenario_name(report.jobs[job].name, names), link, sends_both_ways(report.jobs[job]) ? "ring" : "pairs",
         compute * 1e3, std::min(history.jitter, compute) * 1e3, burst,
-        (own.period + std::fmod(std::min(history.last_start, 0.0) - compute, own.period)) * 1e3,
-        own.path_rate * kMbitOnTheWire);
+        (own.period + std::fmod(std::min(history.last_start, 0.0) - compute, own.period)) * 1e3, rate * kMbitOnTheWire);
   }
   if (jobs.empty())
     throw Error(ErrorCode::invalid_argument, "no job has used the network in the last minute, so there is no scenario");
   std::string text = fmt::format(
-      "# Written by `taketurns status`. Each job is two of its ranks. Jobs that meet, or that send at different "
-      "times,\n"
-      "# share a link. The buffer is the longest queue that was seen, if that is over 10 ms.\n"
+      "# Written by `taketurns status`. Each job is two of its ranks. Jobs that meet or take turns share a link.\n"
+      "# The buffer is the longest queue that was seen, if that is over 10 ms.\n"
       "duration = \"{:.0f}s\"\nscale = {:.0f}\n\n[fabric]\nnic = \"{:.3f}Mbit\"\nbuffer = \"{:.1f}ms\"\n"
       "delay_jitter = \"{:.0f}us\"\nlinks = [\n",
       std::ceil(duration), std::max(1.0, std::min(duration * bytes_per_second / kBytesToPlay, greatest_scale)),

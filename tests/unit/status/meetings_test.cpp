@@ -148,6 +148,29 @@ TEST(Meetings, TheVerdictFollowsTheOverlapThatIsDrawn) {
   }
 }
 
+TEST(Traffic, LostTimeIsUnknownAfterTwoBursts) {
+  std::vector<Snapshot> files = in_step(1, 1);
+  for (Snapshot& file : files)
+    std::erase_if(file.endpoints[0].sending, [](const Segment& each) { return each.start < kSampled - 2s; });
+  EXPECT_THAT(to_text(read(files), {}), AllOf(HasSubstr("too little to show"), Not(HasSubstr("other jobs"))));
+}
+
+TEST(Traffic, LostTimeFollowsANewRivalWithinSeconds) {
+  std::vector<Snapshot> files = in_step(1, 1);
+  const std::vector<Snapshot> alone = far_job("a", 1, 20e6, 0ms, 340ms);
+  for (size_t index = 0; index < files.size(); ++index) {
+    const auto is_early = [](const Segment& each) { return each.start < kSampled - 10s; };
+    std::vector<Segment>& sending = files[index].endpoints[0].sending;
+    std::erase_if(sending, is_early);
+    if (index < 2)
+      std::ranges::copy_if(alone[index].endpoints[0].sending, std::inserter(sending, sending.begin()), is_early);
+  }
+  const Report report = read(files);
+  EXPECT_NEAR(report.sharing.traffic.at(0).lately_lost_part, 0.3, 0.01);
+  EXPECT_NEAR(report.sharing.traffic.at(0).lost_part, 0.1, 0.01);
+  EXPECT_THAT(to_text(report, {}), HasSubstr("to other jobs. Over the last 29 s that was 10."));
+}
+
 TEST(Traffic, IsJudgedOnlyWhereTheRivalsFilesReach) {
   std::vector<Snapshot> files = in_step(1, 1);
   for (Snapshot& file : std::span(files).last(2)) {
