@@ -40,8 +40,8 @@ double correlation(const std::vector<double>& one, const std::vector<double>& ot
     std::vector<double> sorted = values;
     std::ranges::sort(sorted);
     for (double& value : values) {
-      const auto ties = std::ranges::equal_range(sorted, value);
-      value = static_cast<double>((ties.begin() - sorted.begin()) - (sorted.end() - ties.end()));
+      const auto below = std::ranges::lower_bound(sorted, value) - sorted.begin();
+      value = static_cast<double>(below - (sorted.end() - std::ranges::upper_bound(sorted, value)));
     }
     return values;
   };
