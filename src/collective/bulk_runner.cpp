@@ -32,7 +32,8 @@ BulkRunner::BulkRunner(Environment& environment, const Roster& roster, std::stri
                              },
                          .dealer = dealer}) {}
 
-void BulkRunner::start(BulkRun& run) {
+void BulkRunner::start(BulkRun& run, bool may_be_patient) {
+  run.is_patient_ = may_be_patient && run.timer_ == nullptr && run.budget_ == BulkPlan::kNoBudget;
   runs_.push_back(&run);
   wanting_.push_back(&run);
   if (!run.flows_.empty()) {
@@ -163,7 +164,7 @@ void BulkRunner::send_chunks(int peer, Link& link) {
     const Piece& piece = queue.items[queue.begun].step().from[0];
     channels_.send(
         peer, {{run.address_of(piece), piece.size}, piece.is_scratch() ? run.progress_[piece.maker].buffer : nullptr},
-        flow != run.flows_.end() ? flow->second : FlowSplit());
+        flow != run.flows_.end() ? flow->second : FlowSplit(), run.is_patient_ && runs_.size() == 1);
   }
   for (; queue.begun > 0 && channels_.is_done_with(peer, channels_.messages_sent(peer) - queue.begun + 1);
        --queue.begun) {
