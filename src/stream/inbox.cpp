@@ -71,7 +71,7 @@ void Inbox::confirm_position() {
 void Inbox::post(std::span<std::byte> buffer) {
   throw_if_failed();
   if (reassembly_.handed_over().ended) return;
-  reassembly_.post(buffer);
+  reassembly_.post(buffer, &context_.spare_buffers);
   while (!caller_continues_posts_ && reassembly_.continue_post()) {
   }
   // The new credit is sent at once only if the old credit may not cover this buffer's message. The estimate assumes
