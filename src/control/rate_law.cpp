@@ -370,7 +370,8 @@ Allowance RateLaw::allowance(Time /*now*/) const {
   // More may be queued behind the bytes that were small enough to go at once.
   if (!has_price_ && opening_ > 0 && is_measured_) window = std::min(window, std::max(1.2 * last_size_, peak() * span));
   const double best = std::max(peak(), share_);
-  const bool is_fast = best > params_.fast_gbits * 1e9 / 8;
+  // A shaper's bucket passes at any rate, and would keep a slow flow polling.
+  const bool is_fast = (best_.sound() > 0 ? best_.sound() : best) > params_.fast_gbits * 1e9 / 8;
   return {
       .window = Bytes(1) * window + Bytes(1),
       .rate = Rate::bytes_per_second(pace_),
