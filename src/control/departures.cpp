@@ -8,7 +8,8 @@ namespace taketurns {
 void Departures::restart() {
   paced_.clear();
   paced_.push_back({});
-  lost_ = 0;
+  last_ = {};
+  early_ = lost_ = 0;
 }
 
 void Departures::on_pace(double now, double pace) {
@@ -16,15 +17,33 @@ void Departures::on_pace(double now, double pace) {
   if (now > last.time || paced_.size() == 1) paced_.push_back({now, last.bytes + pace * (now - last.time)});
 }
 
-// Samples overtake each other by less than a round trip.
-Departures::Point Departures::departure(double sent, double queue, double trip) {
-  while (paced_.size() > 2 && paced_[1].time < sent - trip) paced_.pop_front();
-  const size_t later = paced_.partition_point([&](const Point& each) { return each.time <= sent; });
+double Departures::paced_until(double time) const {
+  const size_t later = paced_.partition_point([&](const Point& each) { return each.time <= time; });
   const size_t next = std::clamp<size_t>(later, 1, paced_.size() - 1);
   const Point &from = paced_[next - 1], &to = paced_[next];
-  const double part = std::clamp((sent - from.time) / (to.time - from.time + 1e-12), 0.0, 1.0);
+  return std::lerp(from.bytes, to.bytes, std::clamp((time - from.time) / (to.time - from.time + 1e-12), 0.0, 1.0));
+}
+
+// A batch that went early met more queue, and a queue fell while the flow sent nothing. Neither changed its share.
+double Departures::on_batch(const Batch& batch, double share, double slack) {
+  if (batch.sent < last_.sent) return 0;
+  const bool follows = last_.size > 0 && batch.sent - last_.sent < batch.since_last + 1e-7;
+  const double unused = follows ? paced_until(batch.sent) - paced_until(last_.sent) - early_ - last_.size : 0;
+  early_ = std::clamp(-unused, 0.0, 2 * std::max(last_.size, slack));
+  if (unused > last_.size + slack) {
+    const double at_share = share * (batch.sent + batch.queue - last_.sent - last_.queue);
+    lost_ += std::clamp(unused + last_.size - at_share, 0.0, unused);
+  }
+  last_ = batch;
+  return early_;
+}
+
+// Samples overtake each other by less than a round trip.
+Departures::Point Departures::departure(double sent, double queue, double trip) {
+  while (paced_.size() > 2 && paced_[1].time < std::min(sent, last_.sent) - trip) paced_.pop_front();
   latest_ = sent + queue;
-  return {latest_, std::lerp(from.bytes, to.bytes, part) - lost_};
+  const double early = sent == last_.sent ? early_ : 0;
+  return {latest_, paced_until(sent) + early - lost_, early};
 }
 
 void Departures::begin(double sent, double queue, double trip, double share, double lag) {
@@ -42,7 +61,8 @@ double Departures::share(double lag) const {
 }
 
 double Departures::predicted_queue(double share) const {
-  return departed_.time + (paced_.back().bytes - lost_ - departed_.bytes) / share - paced_.back().time;
+  const double waiting = paced_.back().bytes + departed_.early - lost_ - departed_.bytes;
+  return departed_.time + waiting / share - paced_.back().time;
 }
 
 }  // namespace taketurns

@@ -1,22 +1,31 @@
 #include "control/path_noise.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <utility>
 
 namespace taketurns {
 namespace {
 
-constexpr double kLongestTrip = 2e-3;  // A longer round trip widens the span of the swings no further.
-// Hosts' delays also come in humps that outlast that span, so they swing by this many times their spikes.
-constexpr double kSwingInSpikes = 3.2;
-// A mean's first samples count as if this many round trips, or this time, had gone before.
-constexpr double kFirstTrips = 4;
-constexpr double kFirstMemory = 0.02;
-// On a slow link, a fast flow sees its neighbour's single packets as spikes, and the neighbour does not. They swing by
-// the time of this many bytes, and at most by this time.
-constexpr double kQuietBytes = 600;
-constexpr double kLongestQuietSwing = 150e-6;
+// A spike is a delay above the one that came a span before it, and the one a span after. If more samples on each side
+// counted, a fast flow would find more spikes than a slow one. A real queue takes several round trips to rise and fall,
+// so the span is this many empty ones, and at most this time.
+constexpr double kSpanInTrips = 1.5;
+constexpr Duration kHostsTime = std::chrono::microseconds(20);
+constexpr Duration kLongestSpan = std::chrono::microseconds(1200);
+// Samples that are over this many spans apart show only the queue. A flow that slow keeps what it has measured.
+constexpr int kWidestSpan = 3;
+// A longer spike counts as this one, so that a single stall does not set the level.
+constexpr double kLongestSpike = 1e-3;
+// A host's delay swings by about this many times its mean spike. Packets on a quiet link make this much of that.
+constexpr double kSwingInSpikes = 7.5;
+constexpr double kQuietSwing = 80e-6;
+// The mean of the spikes begins as if the path had been quiet for this long, and that of the stalls for half of it.
+constexpr double kFirstMemory = 0.04;
+// Stalls are a mean over this time and this many times themselves, since longer ones come more seldom.
+constexpr double kStallMemory = 0.09;
+constexpr double kMemoryInStalls = 800;
 // From this part of overtaken samples on, and fully from twice that, a flow is on hashed paths with queues of their
 // own. Between virtual machines up to a tenth are overtaken. It is a mean over so many samples.
 constexpr double kHashed = 0.12;
@@ -34,18 +43,18 @@ RecentLeast::Mark RecentLeast::add(const Mark& mark, double span) {
 // Hashed paths' queues differ by a part of their length. As noise that would lift each flow's level by another amount,
 // and the least delay would be the emptiest path's.
 double PathNoise::hashed() const { return std::clamp(overtaken_ / kHashed - 1, 0.0, 1.0); }
-double PathNoise::mean() const { return std::max((1 - hashed()) * (swing_ - quiet_swing_), stall_); }
+double PathNoise::mean() const { return std::max(swing() - kQuietSwing, 0.0) + stall_; }
+double PathNoise::swing() const { return (1 - hashed()) * swing_; }
 double PathNoise::queue() const { return least_.delay; }
 
-void PathNoise::on_resume(double least_trip) {
-  least_trip_ = least_trip;
-  has_sample_ = false;
+void PathNoise::on_resume() {
   first_delay_ = {};
-  rises_.clear();
-  for (RecentLeast* each : {&queues_, &floors_, &trips_}) each->clear();
+  recent_.clear();
+  queues_.clear();
+  trips_.clear();
 }
 
-void PathNoise::on_sample(const PathEstimate& path, double delay, double link, double rate, double trip) {
+void PathNoise::on_sample(const PathEstimate& path, double delay, double link, double rate, double trip, double early) {
   const double gap = to_seconds(path.sent - last_sent_);
   last_sent_ = std::max(last_sent_, path.sent);
   const double before = std::exchange(last_delay_, delay);
@@ -53,42 +62,48 @@ void PathNoise::on_sample(const PathEstimate& path, double delay, double link, d
   clock_ += std::clamp(gap + delay - before, 0.0, longest);
 
   // A filter that is long beside the round trip makes the loop swing, which must not lengthen it further.
-  const double span = params_.filter_in_noises * std::max(stall_, mean() / 2);
-  const double swing_span =
-      params_.filter_in_noises * stall_ + params_.swing_trips * least_trip_ / (1 + least_trip_ / kLongestTrip);
+  const double span = params_.filter_in_noises * (mean() + stall_) / 2;
   least_ = queues_.add({clock_, delay, path.sent}, span);
   round_trip_ = trips_.add({clock_, to_seconds(path.round_trip), path.sent}, 2 * span).delay;
-  const double least = floors_.add({clock_, delay, path.sent}, swing_span).delay;
 
   // Hosts keep the order of packets. A batch that was overtaken met another path's queue, which grows with the level.
   const bool is_in_order = gap >= 0;
-  quiet_swing_ = std::clamp(kQuietBytes / rate, params_.quiet_swing.count(), kLongestQuietSwing);
   samples_ = std::min(samples_ + 1, kOrderMemory);
   overtaken_ += ((is_in_order ? 0 : 1) - overtaken_) / samples_;
-  if (is_in_order) measure_stalls(path, link);
-  while (!rises_.empty() && rises_.front().at <= clock_ - swing_span) measure_spike(rises_.pop_front(), least, trip);
-  const bool counts = std::exchange(has_sample_, true) && is_in_order;
-  const double time = std::min(to_seconds(path.since_last_batch), trip);
-  rises_.push_back({clock_, delay, counts ? std::min(least, before) : delay, time});
+  if (!is_in_order) return;
+  measure_stalls(path, link);
+  measure_spikes({path.sent, delay - early, std::min(to_seconds(path.since_last_batch), trip)},
+                 std::min(to_duration(kSpanInTrips * (path.least_round_trip + kHostsTime)), kLongestSpan));
 }
 
-// A queue that grows or drains is above the least on one side only.
-void PathNoise::measure_spike(const Rise& rise, double least_after, double trip) {
-  const double swing = kSwingInSpikes * std::max(0.0, rise.delay - std::max(rise.least_before, least_after));
-  swing_measured_for_ = std::min(swing_measured_for_ + rise.time, memory(swing_));
-  swing_ += rise.time / (swing_measured_for_ + kFirstTrips * trip) * (swing - swing_);
+// A queue that grows or drains is above the delay on one side only, and its humps slope on for another span.
+void PathNoise::measure_spikes(const Sample& latest, Duration span) {
+  recent_.push_back(latest);
+  std::array<double, 5> delays{latest.delay};  // A span apart, with the latest first.
+  Time sent = latest.sent;
+  for (size_t back = 1; back < delays.size(); ++back) {
+    const size_t later = recent_.partition_point([&](const Sample& each) { return each.sent <= sent - span; });
+    if (later == 0) return;
+    delays[back] = recent_[later - 1].delay;
+    sent = recent_[later - 1].sent;
+  }
+  while (recent_.front().sent < sent) recent_.pop_front();
+  if (latest.sent - sent > 4 * kWidestSpan * span) return;
+  const double slope = std::max(0.0, std::min(delays[1] - delays[0], delays[3] - delays[4]));
+  const double spike = std::clamp(delays[2] - std::max(delays[1], delays[3]) - slope, 0.0, kLongestSpike);
+  swing_measured_for_ =
+      std::min(std::max(swing_measured_for_, kFirstMemory) + latest.time, params_.noise_memory.count());
+  swing_ += std::min(1.0, latest.time / swing_measured_for_) * (kSwingInSpikes * spike - swing_);
 }
 
 void PathNoise::measure_stalls(const PathEstimate& path, double link) {
   const double batch_time = static_cast<double>(path.batch.count()) / link;
   if (to_seconds(path.arrival_gap) > batch_time / 2) first_delay_ = path.queueing;
   const double time = std::min(batch_time, to_seconds(path.since_last_batch));
-  stall_measured_for_ = std::clamp(stall_measured_for_ + time, kFirstMemory, memory(4 * stall_));
+  stall_measured_for_ =
+      std::clamp(stall_measured_for_ + time, kFirstMemory / 2, kStallMemory + kMemoryInStalls * stall_);
   const double held = std::max(to_seconds(first_delay_ - path.queueing), 1e-12);
   stall_ += std::min(1.0, time / stall_measured_for_) * (held - stall_);
 }
-
-// Longer delays come more seldom.
-double PathNoise::memory(double noise) const { return params_.noise_memory.count() + params_.memory_in_noises * noise; }
 
 }  // namespace taketurns

@@ -26,18 +26,21 @@ class RecentLeast {
 /// Separates a path's queue from the delays that hosts, tunnels and hypervisors add. Times are in seconds.
 ///
 /// It has two measures of that noise. Batches that arrive faster than a link can carry them were held after it, which
-/// is exact, but shows only near the link's rate. A spike above the least delays before and after it shows at any
-/// rate, but a real queue's quickest swings add to it.
+/// is exact, but shows only near the link's rate. A spike above one delay before it and one after it shows alike at
+/// any rate, but a real queue's quickest swings add to it.
 class PathNoise {
  public:
   explicit PathNoise(const Params& params) : params_(params) {}
 
-  void on_resume(double least_trip);
+  void on_resume();
   /// `delay` is the sample's queueing, less the time of the batches themselves. `link` is the most that the link's rate
-  /// may be, and `rate` the flow's best, both in bytes a second.
-  void on_sample(const PathEstimate& path, double delay, double link, double rate, double trip);
+  /// may be, and `rate` the flow's best, both in bytes a second. `early` is the part of the delay that the batch met
+  /// only because it was sent ahead of its pace.
+  void on_sample(const PathEstimate& path, double delay, double link, double rate, double trip, double early = 0);
 
   double mean() const;
+  /// By how much the delay swings, with what a quiet link's own packets add.
+  double swing() const;
   double queue() const;
   /// From 0 to 1, how surely the flow's packets take several paths with queues of their own.
   double hashed() const;
@@ -46,34 +49,27 @@ class PathNoise {
   double round_trip() const { return round_trip_ + mean(); }
 
  private:
-  /// A sample that waits for the least of those after it.
-  struct Rise {
-    double at = 0;
+  struct Sample {
+    Time sent;
     double delay = 0;
-    double least_before = 0;
     double time = 0;  ///< For which it stands.
   };
 
-  void measure_spike(const Rise& rise, double least_after, double trip);
+  void measure_spikes(const Sample& latest, Duration span);
   void measure_stalls(const PathEstimate& path, double link);
-  double memory(double noise) const;
 
   const Params& params_;
-  double least_trip_ = 0;
   double clock_ = 0;  // It stands still in a stall, and hardly moves while the batches that were held arrive.
   Time last_sent_;
   double last_delay_ = 0;
-  bool has_sample_ = false;  // Since the last pause.
   RecentLeast queues_;
-  RecentLeast floors_;
   RecentLeast trips_;
   RecentLeast::Mark least_;
   double round_trip_ = 0;
 
-  Ring<Rise> rises_;
+  Ring<Sample> recent_;
   double samples_ = 50;
-  double overtaken_ = 0;    // The part of the samples that later ones overtook.
-  double quiet_swing_ = 0;  // What flows cause themselves.
+  double overtaken_ = 0;  // The part of the samples that later ones overtook.
   double swing_ = 0;
   double swing_measured_for_ = 0;
   double stall_ = 0;

@@ -16,10 +16,10 @@ constexpr double kHashedLag = 0.4;
 constexpr double kLargestBatch = 64e3;
 // A silence of this much more than a few round trips is an outage. It is longer than a scheduler's slices.
 constexpr double kOutage = 0.025;
-// From about this noise on, hosts lose their cores, and most of it comes in a few long stalls. It then counts for up to
-// so much more.
-constexpr double kHeavyNoise = 250e-6;
-constexpr double kHeavyTail = 1.5;
+// A fast link's level is so short that a swing far below a slow link's packets matters. Each of these buys a level, up
+// to so many.
+constexpr double kFastSwing = 12e-6;
+constexpr double kMostFastLevels = 3;
 // A part of a bid opens with up to three packets if they are this far apart, since each doubling takes a round trip.
 constexpr double kLeastFirstGap = 5e-3;
 // The share lags by one and a half round trips, so this doubles it in each.
@@ -51,12 +51,12 @@ double RateLaw::quiet_level() const {
 }
 
 // The queue that a flow of weight 1 holds by itself. The link's rate cancels in the price, so a starved flow, which
-// has not measured it, pays the same as the others.
+// has not measured it, pays the same as the others. Flows measure unlike noise, so the level is flat at both ends.
 double RateLaw::level() const {
-  const double noise = noise_.mean();
-  const double tail = 1 + kHeavyTail * noise * noise / (noise * noise + kHeavyNoise * kHeavyNoise);
-  const double noisy = params_.level_in_noises * tail * noise * std::pow(kSlowestLink / link(), 1 / params_.steepness);
-  return std::max(quiet_level(), noisy);
+  const double noisiness = std::pow(noise_.mean() / params_.middling_noise.count(), 3);
+  const double fastness = std::clamp(2 * peak() / (params_.fast_gbits * 1e9 / 8) - 1, 0.0, 1.0);
+  const double by_swing = fastness * std::min(kMostFastLevels, noise_.swing() / kFastSwing);
+  return quiet_level() * std::max(1 + params_.noisy_levels * noisiness / (1 + noisiness), by_swing);
 }
 
 void RateLaw::on_resume(const FlowSample& flow, Duration pause) {
@@ -77,7 +77,7 @@ void RateLaw::begin(const FlowSample& flow, Duration pause) {
   resumed_ = heard_ = flow.now;
   least_trip_ = (path.has_samples ? to_seconds(path.least_round_trip) : 1e-3) + 2 * kNicDelay;
   trip_ = (path.has_samples ? to_seconds(path.min_round_trip) : 1e-3) + 2 * kNicDelay;
-  noise_.on_resume(least_trip_);
+  noise_.on_resume();
   losses_.restart(flow.now);
   last_burst_.begin_next(flow.now);
   const bool has_computed = pause > 16 * path.smoothed_round_trip;
@@ -219,7 +219,12 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
   departures_.on_pace(to_seconds(flow.now - resumed_), pace_);
 
   const double lag = std::max(std::lerp(params_.lag, kHashedLag, noise_.hashed()) * trip_, 1.6 * kNicDelay);
-  noise_.on_sample(path, delay_of(path), link(), std::max(peak(), share_), trip_);
+  const double delay = delay_of(path);
+  const Departures::Batch batch{to_seconds(path.sent - resumed_), to_seconds(path.since_last_batch), count(path.batch),
+                                delay};
+  const double early = batch.size >= packet_ / 2 ? departures_.on_batch(batch, share_, grain_ * share_) : 0;
+  const double best = std::max(peak(), share_);
+  noise_.on_sample(path, delay, link(), best, trip_, early / best);
   // Batches that left together stand for the time over which the queue spreads them.
   const double spread = has_price_ && path.since_last_batch > Duration{}
                             ? to_seconds(noise_.sent() - resumed_) + noise_.queue() - departures_.latest()

@@ -55,6 +55,8 @@ Scenario bad_cable(uint64_t seed) { return own_scenario("fast-job-on-a-bad-cable
 Scenario early_queue(uint64_t seed) { return own_scenario("jobs-that-start-behind-a-queue", seed, true); }
 Scenario long_beside_short(uint64_t seed) { return own_scenario("long-bursts-beside-a-ring", seed, true); }
 Scenario longer_route(uint64_t seed) { return own_scenario("slightly-longer-route", seed, true); }
+Scenario restless_ring(uint64_t seed) { return own_scenario("restless-ring-on-a-slow-link", seed, true); }
+Scenario restless_batches(uint64_t seed) { return own_scenario("restless-ring-with-late-timers", seed, true); }
 Scenario fast_nics_beside_tcp(uint64_t seed) { return own_scenario("fast-nics-beside-tcp", seed); }
 
 // The audit excuses all bursts on a link that loses this much.
@@ -80,6 +82,8 @@ std::vector<Sample> samples() {
       {"loaded-chain", loaded_chain, 8},
       {"long-bursts-beside-a-ring", long_beside_short, 5},
       {"long-job-on-three-busy-trunks", busy_trunks, 5, 0.02},
+      {"restless-ring-on-a-slow-link", restless_ring, 3},
+      {"restless-ring-with-late-timers", restless_batches, 3, 0.009},
       {"slightly-longer-route", longer_route, 20, 0.05},
       tuned("cubic-on-a-shallow-buffer-starves-a-job", 0.3),
       tuned("default-settings-take-a-neighbours-share"),

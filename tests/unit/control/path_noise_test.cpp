@@ -29,23 +29,24 @@ class NoiseOfPath : public testing::Test {
     }
   }
 
-  NoiseOfPath() { noise_.on_resume(kTrip); }
+  NoiseOfPath() { noise_.on_resume(); }
 
   Params params_;
   PathNoise noise_{params_};
-  PathEstimate path_{.since_last_batch = from_seconds(kGap), .batch = Bytes(1500)};
+  PathEstimate path_{
+      .since_last_batch = from_seconds(kGap), .batch = Bytes(1500), .least_round_trip = from_seconds(kTrip)};
   double delay_ = 0;
 };
 
 TEST_F(NoiseOfPath, IsNotRaisedByAQueueThatSwings) {
   play(5000, [](int packet) { return std::abs(packet % 100 - 50) * 80e-6; });
-  EXPECT_LT(params_.level_in_noises * noise_.mean(), 190e-6);
+  EXPECT_LT(noise_.mean(), 17e-6);
 }
 
 TEST_F(NoiseOfPath, FollowsJitterThatNeverBunchesPackets) {
   std::mt19937 random;
   play(5000, [&](int) { return 1e-3 + std::uniform_real_distribution(0.0, 80e-6)(random); });
-  EXPECT_NEAR(noise_.mean(), 40e-6, 15e-6);  // The jitter's mean.
+  EXPECT_NEAR(noise_.swing(), 40e-6, 15e-6);  // The jitter's mean.
 }
 
 TEST_F(NoiseOfPath, HidesAHostsBunchesFromTheQueue) {
@@ -62,6 +63,27 @@ TEST_F(NoiseOfPath, FadesOnceTheHostIsQuiet) {
   EXPECT_GT(noise_.mean(), 200e-6);
   play(50'000, [](int) { return 0.0; });
   EXPECT_LT(noise_.mean(), 5e-6);
+}
+
+/// What a flow measures that times one in `every` of the packets of a path with the same jitter.
+double noise_at_a_rate(int every) {
+  const Params params;
+  PathNoise noise(params);
+  std::mt19937 random;
+  const Duration gap = every * 50us;
+  PathEstimate path{.since_last_batch = gap, .batch = Bytes(1500), .arrival_gap = gap, .least_round_trip = 1ms};
+  for (int packet = 0; packet < 100'000; ++packet) {
+    const double delay = 1e-3 + std::uniform_real_distribution(0.0, 400e-6)(random);
+    if (packet % every != 0) continue;
+    path.sent += gap;
+    noise.on_sample(path, delay, 125e6, 1500 / to_seconds(gap), 2e-3);
+  }
+  return noise.mean();
+}
+
+TEST(NoiseOfFlows, IsTheSameAtAnyRate) {
+  EXPECT_GT(noise_at_a_rate(1), 100e-6);
+  for (const int every : {4, 16, 50}) EXPECT_NEAR(noise_at_a_rate(every) / noise_at_a_rate(1), 1, 0.15) << every;
 }
 
 }  // namespace

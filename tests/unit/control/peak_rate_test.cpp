@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace taketurns {
 namespace {
 
@@ -10,7 +12,8 @@ class Peak : public testing::Test {
   static constexpr double kLink = 125e6;
 
   void deliver(double size, double rate, bool has_queue, bool is_searching = false) {
-    for (int packet = 0; packet * 1500.0 < size; ++packet) {
+    const auto packets = static_cast<int>(std::ceil(size / 1500));
+    for (int packet = 0; packet < packets; ++packet) {
       now_ += 1500 / rate;
       peak_.on_received(1500);
       peak_.on_sample({now_, now_, 100e-6, 24'000, has_queue, is_searching});
