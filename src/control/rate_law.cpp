@@ -54,7 +54,7 @@ double RateLaw::quiet_level() const {
 // has not measured it, pays the same as the others. Flows measure unlike noise, so the level is flat at both ends.
 double RateLaw::level() const {
   const double noisiness = std::pow(noise_.mean() / params_.middling_noise.count(), 3);
-  const double fastness = std::clamp(2 * peak() / (params_.fast_gbits * 1e9 / 8) - 1, 0.0, 1.0);
+  const double fastness = std::clamp(2 * best_.sound() / (params_.fast_gbits * 1e9 / 8) - 1, 0.0, 1.0);
   const double by_swing = fastness * std::min(kMostFastLevels, noise_.swing() / kFastSwing);
   return quiet_level() * std::max(1 + params_.noisy_levels * noisiness / (1 + noisiness), by_swing);
 }
