@@ -21,6 +21,8 @@ constexpr double kLongestSpike = 1e-3;
 // A host's delay swings by about this many times its mean spike. Packets on a quiet link make this much of that.
 constexpr double kSwingInSpikes = 7.5;
 constexpr double kQuietSwing = 80e-6;
+// Below 100 Mbit/s it is this part of the time of a packet.
+constexpr double kSwingInPackets = 0.65;
 // The mean of the spikes begins as if the path had been quiet for this long, and that of the stalls for half of it.
 constexpr double kFirstMemory = 0.04;
 // Stalls are a mean over this time and this many times themselves, since longer ones come more seldom.
@@ -43,7 +45,7 @@ RecentLeast::Mark RecentLeast::add(const Mark& mark, double span) {
 // Hashed paths' queues differ by a part of their length. As noise that would lift each flow's level by another amount,
 // and the least delay would be the emptiest path's.
 double PathNoise::hashed() const { return std::clamp(overtaken_ / kHashed - 1, 0.0, 1.0); }
-double PathNoise::mean() const { return std::max(swing() - kQuietSwing, 0.0) + stall_; }
+double PathNoise::mean() const { return std::max(swing() - quiet_swing_, 0.0) + stall_; }
 double PathNoise::swing() const { return (1 - hashed()) * swing_; }
 double PathNoise::queue() const { return least_.delay; }
 
@@ -71,6 +73,9 @@ void PathNoise::on_sample(const PathEstimate& path, double delay, double link, d
   samples_ = std::min(samples_ + 1, kOrderMemory);
   overtaken_ += ((is_in_order ? 0 : 1) - overtaken_) / samples_;
   if (!is_in_order) return;
+  // A starved flow knows only its share. But a packet takes no longer on the link than it adds to the round trip.
+  const Duration packet_time = std::min(kUsualPacket / Rate::bytes_per_second(rate), path.packet_time);
+  quiet_swing_ = std::max(kQuietSwing, kSwingInPackets * to_seconds(packet_time));
   measure_stalls(path, link);
   measure_spikes({path.sent, delay - early, std::min(to_seconds(path.since_last_batch), trip)},
                  std::min(to_duration(kSpanInTrips * (path.least_round_trip + kHostsTime)), kLongestSpan));

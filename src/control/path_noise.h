@@ -71,6 +71,7 @@ class PathNoise {
   double samples_ = 50;
   double overtaken_ = 0;  // The part of the samples that later ones overtook.
   double swing_ = 0;
+  double quiet_swing_ = 0;  // What the flows cause themselves.
   double swing_measured_for_ = 0;
   double stall_ = 0;
   double stall_measured_for_ = 0;
