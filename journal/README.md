@@ -31,6 +31,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [one-law](one-law.md) | Replace that law and its estimators with one loop, one curve, and a level that follows the noise. | A patch |
 | [sharing-a-policer](sharing-a-policer.md) | Behind a policer, bear more loss the slower the flow is, and let data be the probes. | A patch |
 | [the-loop](the-loop.md) | Cure the loop's faults at their causes: keep its own swings out of the noise, and its fictions out of the share. | A patch |
+| [the-rate-alone](the-rate-alone.md) | A late burst bids more for a few round trips, to measure its link in place of guessing it. | Stands |
 | [wide-jobs](wide-jobs.md) | Bring the floor late, keep the age of reports out of the lead, and do not take hashed paths for noise. | A patch |
 | [law-between-machines](law-between-machines.md) | Whether that law takes turns between real machines, and where the time goes. | Measured |
 | [many-jobs-on-many-machines](many-jobs-on-many-machines.md) | Whether wide rings take turns on 32 machines, also under faults, and where the time goes. | Measured |
@@ -123,7 +124,6 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [large-idle-groups](large-idle-groups.md) | Let idle streams sleep, and probe only the next rank often. | Stands |
 | [wide-group](wide-group.md) | Run 1,024 ranks on 128 machines. They join and survive lost machines, but large sums are far from the limit. | A record |
 | [ending-a-call](ending-a-call.md) | Leave last words in TCP, and wait for no acknowledgement. | Stands |
-| [short-calls](short-calls.md) | Let chunks share their replies with the closing tokens, send by rendezvous, and poll only on a sound peak. | Stands |
 | [polling-through-a-call](polling-through-a-call.md) | Poll for as long as a small call's messages keep coming. | Stands |
 | [deaths-that-cannot-show-sooner](deaths-that-cannot-show-sooner.md) | Wait for the limit wherever a healthy job would look the same as a death. | Stands |
 | [signed-connections](signed-connections.md) | Let only a signed TCP close free a vote. | Stands |

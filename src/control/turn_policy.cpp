@@ -60,19 +60,31 @@ constexpr double kBorneLoss = 0.15;
 // Bursts below this many seconds do so less, since a crowd of them would only overflow the buffers.
 constexpr double kShortSolo = 0.06;
 
-// As its first burst begins, a job takes its rate alone for up to this many times the best that it has measured. Once
-// this part is done, its floor has shown it the truth.
+// Until a rate has been measured, the weight is 1. It grows toward the floor's if that takes longer than this.
+constexpr Seconds kUsualMeasuring{0.01};
+// As its first burst begins, a job counts its lost time as if its rate alone were this many times its best. That fades
+// over this part of the burst.
 constexpr double kFirstGuess = 4;
 constexpr double kGuessedPart = 0.6;
-// A stated rate of more than this many times the best is a virtual machine's, and says nothing of the link.
-constexpr double kCredibleRate = 8;
-// It stands in until the endpoint has measured a rate.
-constexpr Rate kUnmeasuredRate = Rate::bits_per_second(1e9);
+// Later it does so after a burst that has lost this many solo times, by what a sprint of this weight leaves to others
+// at the price that the burst paid, but at most by the last factor.
+constexpr double kDoubtingLoss = 0.7;
+constexpr double kUsualSprint = 16;
+constexpr double kMostLaterGuess = 2;
 
-Seconds solo_time(const BurstProgress& burst, const FlowFacts& flow) {
-  if (burst.solo_time > Duration{}) return burst.solo_time;
-  return Seconds(burst.size / std::max(flow.rate, kUnmeasuredRate)) + std::chrono::nanoseconds(1);
-}
+// A sprint adds this weight. A multiple of a starved burst's own would be too little.
+constexpr double kSprintWeight = 25;
+// A burst may sprint once it has lost so many solo times and has at most this much left, where that changes no order.
+constexpr double kSprintLoss = 0.4;
+constexpr double kSprintPart = 0.25;
+constexpr double kSprintPartTrips = 60;
+// A first burst may at any point, once it seems to have lost this many.
+constexpr double kFirstSprintLoss = 0.6;
+// A burst of fewer round trips would be over before its sprint could act.
+constexpr double kLeastSprintingTrips = 20;
+// This much of a NIC's rate is payload. A job that is within the second factor of that has nothing to find.
+constexpr double kPayloadPart = 0.95;
+constexpr double kLeastRoomInNic = 1.2;
 
 double time_lost(const BurstProgress& burst, Seconds solo, const FlowFacts& flow) {
   return std::max(0.0, (burst.age - flow.round_trip) / (solo + flow.round_trip) - burst.fraction());
@@ -81,7 +93,7 @@ double time_lost(const BurstProgress& burst, Seconds solo, const FlowFacts& flow
 /// Where one flow stands in a burst.
 struct Position {
   Position(const BurstProgress& burst, const FlowFacts& flow, double job, double rate_over_best)
-      : solo(solo_time(burst, flow)),
+      : solo(burst.solo_time),
         trip(flow.round_trip / solo),
         own(burst.fraction()),
         done(std::min(job, own)),
@@ -116,17 +128,24 @@ double floor_weight(const Position& at, double rest) {
 
 }  // namespace
 
-// A job that is born beside others has measured only its share, so its floor would come too late. In an overload it
-// would then never measure more. A burst that loses little shows that it has had the link.
-double TurnPolicy::rate_over_best(const Share& share, const FlowFacts& flow) {
-  const BurstProgress& burst = *share.burst;
-  const Seconds solo = solo_time(burst, flow);
-  if (std::exchange(burst_number_, share.burst_number) != share.burst_number) last_lost_ = lost_;
-  lost_ = time_lost(burst, solo, flow);
-  const double stated = std::max(1.0, flow.stated * solo / std::max(burst.size, Bytes(1)) / share.busy_flows);
-  if (share.burst_number > 1) return stated > kCredibleRate ? 1 : std::clamp(last_lost_ * last_lost_, 1.0, stated);
-  const double guess = std::pow(kFirstGuess, std::max(0.0, 1 - burst.fraction() / kGuessedPart));
-  return flow.stated > Rate() ? std::min(guess, stated) : guess;
+// A job that is born beside others has measured only its share, so its floor would come late.
+double TurnPolicy::rate_over_best(double done, const FlowFacts& flow) const {
+  const double later =
+      last_.lost > kDoubtingLoss ? 1 / std::max(1 - last_.spent / kUsualSprint, 1 / kMostLaterGuess) : 1;
+  const double guess = weighed_ > 1 ? later : std::pow(kFirstGuess, std::max(0.0, 1 - done / kGuessedPart));
+  return std::min(guess, std::max(1.0, room_in_nic(flow)));
+}
+
+// The rate alone is at most this many times the best one.
+double TurnPolicy::room_in_nic(const FlowFacts& flow) const {
+  return flow.stated > Rate() ? flow.stated * kPayloadPart / bursts_.best_rate() : kFirstGuess;
+}
+
+bool TurnPolicy::sprints(double done, double lost, double trip, const FlowFacts& flow) {
+  const bool is_due = (weighed_ == 1 && lost > kFirstSprintLoss) ||
+                      (lost > kSprintLoss && 1 - done < std::min(kSprintPart, kSprintPartTrips * trip));
+  return is_due && kLeastSprintingTrips * trip < 1 && room_in_nic(flow) > kLeastRoomInNic &&
+         sprint_.is_on(bursts_.best_rate(), flow.round_trip, flow.now) && flow.has_room;
 }
 
 // Flows with small parts of a bid scatter by chance, so nearly all lead the slowest. If they only yielded, the job's
@@ -146,16 +165,28 @@ Share TurnPolicy::share_of(const Params& params, const BurstPart& part, const Fl
               .trunks = flow.trunks,
               .busy_flows = bursts_.busy_flows()};
   if (is_flat_ || !share.burst) return share;
-  const double guess = rate_over_best(share, flow);
+  const double all_trunks = std::pow(flow.trunks, params.steepness) / path;
+  if (share.burst->solo_time == Duration{}) {
+    share.urgency = std::log(for_trunks(share.burst->age / kUsualMeasuring, kMostFloor * all_trunks));
+    return share;
+  }
+  if (present_.number != share.burst_number) {
+    last_ = std::exchange(present_, {.number = share.burst_number});
+    ++weighed_;
+  }
+  present_.lost = time_lost(*share.burst, share.burst->solo_time, flow);
+  const double guess = rate_over_best(share.burst->fraction(), flow);
   const Position at(*share.burst, flow, job_position(share.burst->fraction(), part.split, flow.now), guess);
-  const double rest = std::max(
-      1.0, std::pow(flow.trunks, params.steepness) / path * std::min(1.0, std::pow(at.solo.count() / kShortSolo, 2)));
+  const double rest = std::max(1.0, all_trunks * std::min(1.0, std::pow(at.solo.count() / kShortSolo, 2)));
   // In its first burst, a job has not yet shown that it pauses.
   const double alone = share.burst_number > 1 ? bursts_.duty() + 1e-9 : 1;
-  const double duty = alone * (1 + last_lost_) / (1 + alone * last_lost_);
+  const double duty = alone * (1 + last_.lost) / (1 + alone * last_.lost);
   // Between racks nearly every path has two trunks, so only further ones count.
   const double turn = turn_weight(at, kIncome / (duty * std::pow(std::max(1, flow.trunks - 1), kPathPower)), rest);
-  const double weight = share.burst->overlapped ? kOverlappedPart * turn : turn + floor_weight(at, rest);
+  double weight = share.burst->overlapped ? kOverlappedPart * turn : turn + floor_weight(at, rest);
+  present_.spent +=
+      weight * std::max(0.0, (share.burst->age - std::exchange(present_.age, share.burst->age)) / at.solo);
+  if (!share.burst->overlapped && sprints(at.done, at.lost, at.trip, flow)) weight += kSprintWeight * rest;
   share.urgency = std::log(weight) - kLeadSlope * at.lead;
   // An opening has only a floor. With a short burst's turn too, each step of a follower would pass the leader.
   if (const auto opening = bursts_.opening()) {

@@ -2,6 +2,7 @@
 
 #include "control/job_standing.h"
 #include "control/params.h"
+#include "control/sprint.h"
 #include "taketurns/settings.h"
 
 namespace taketurns {
@@ -10,9 +11,9 @@ namespace taketurns {
 struct FlowFacts {
   Time now;
   int trunks = 1;  ///< The links between routers, where the flow may meet other jobs.
-  Rate rate;       ///< Its present pace.
   Rate stated;     ///< Its NIC's rate, or zero if nobody states it.
   Seconds round_trip{};
+  bool has_room = true;  ///< Its queue is short beside the buffer.
 };
 
 /// One flow's part of its job's claim on the network. Flows on a link share it in the ratio of their weights.
@@ -36,16 +37,27 @@ class TurnPolicy {
   Share share_of(const Params& params, const BurstPart& part, const FlowFacts& flow);
 
  private:
-  double rate_over_best(const Share& share, const FlowFacts& flow);
+  /// What a burst has shown so far, in the solo times that the endpoint has measured.
+  struct Record {
+    uint64_t number = 0;
+    Duration age{};
+    double lost = 0;
+    double spent = 0;  ///< The integral of its weight. It is the sum of all weights, if the best rate is the link's.
+  };
+
+  double rate_over_best(double done, const FlowFacts& flow) const;
+  double room_in_nic(const FlowFacts& flow) const;
+  bool sprints(double done, double lost, double trip, const FlowFacts& flow);
   double job_position(double own, const FlowSplit& split, Time now);
 
   const bool is_flat_;
   const BurstTracker& bursts_;
   const JobStanding& job_;
   double usual_lead_ = 0;
-  uint64_t burst_number_ = 0;
-  double lost_ = 0;       // By that burst, in the solo times that the endpoint has measured,
-  double last_lost_ = 0;  // and by the one before.
+  Sprint sprint_;
+  uint64_t weighed_ = 0;  // How many bursts have had a size and a solo time.
+  Record present_;
+  Record last_;
 };
 
 }  // namespace taketurns

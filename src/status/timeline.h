@@ -20,8 +20,7 @@ struct TimelineStyle {
 struct TimelineRow {
   std::string name;
   std::function<bool(double seconds)> is_sending;
-  /// Whether it shares a link with the row of that index.
-  std::function<bool(size_t row)> competes_with = [](size_t) { return true; };
+  bool shares_link = true;  ///< With the other rows.
   /// Times at which it sent. Their cells are marked, however short the burst.
   std::vector<double> moments;
 };

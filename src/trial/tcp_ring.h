@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-#include <string>
 #include <vector>
 
 #include "os/descriptor.h"
@@ -19,12 +17,10 @@ struct TcpLink {
 /// to end. Each link carries a part of the numbers, and has a thread of its own.
 class TcpRing final : public JobTransport {
  public:
-  /// `hosts` has their names, by rank.
-  TcpRing(std::vector<TcpLink> links, int rank, const std::vector<std::string>& hosts);
+  TcpRing(std::vector<TcpLink> links, int rank, int hosts);
 
   void all_reduce(std::span<uint32_t> numbers) override;
-  /// It closes nothing, or the neighbours could not tell that from a fault of their own connections.
-  void abort() override { is_aborted_ = true; }
+  void abort() override;
 
  private:
   void reduce_part(size_t link, std::span<uint32_t> numbers);
@@ -33,9 +29,6 @@ class TcpRing final : public JobTransport {
   std::vector<std::vector<uint32_t>> arrivals_;  // By link.
   size_t rank_;
   size_t hosts_;
-  std::string cannot_send_;
-  std::string cannot_receive_;
-  std::atomic<bool> is_aborted_ = false;
 };
 
 }  // namespace taketurns::trial

@@ -18,6 +18,7 @@ class WeighedJob {
       : size_(kLink * solo), policy_(policy, bursts_, job_) {
     for (int burst = 0; burst < 3; ++burst) {
       if (burst > 0) deliver(1);
+      if (burst > 0) weight();
       bursts_.declare(size_, now_ += pause);
       bursts_.on_queued(part_, size_, now_);
     }
@@ -45,6 +46,7 @@ class WeighedJob {
   void set_split(FlowSplit split) { part_.split = split; }
 
   double weight(FlowFacts flow = {}) {
+    flow.now = now_;
     const Share share = policy_.share_of(params_, part_, flow);
     return share.part * std::exp(share.urgency);
   }
@@ -133,7 +135,39 @@ TEST(TurnPolicy, GivesNothingForAStatedRate) {
   EXPECT_EQ(job.weight({.stated = WeighedJob::kLink * 50}), job.weight());
 }
 
-TEST(TurnPolicy, DoubtsItsBestRateOnlyAfterALateBurstAndForACredibleStatedRate) {
+constexpr FlowFacts kShortPath{.round_trip = 1ms};
+constexpr double kAboveTurnAndFloor = 15;
+
+/// Loses a solo time of 100 ms, and delivers most of the burst.
+WeighedJob& nearly_end_late(WeighedJob& job) {
+  job.wait(100ms);
+  job.deliver(0.8);
+  return job;
+}
+
+TEST(Sprint, ComesOnlyNearTheEndOfALateBurst) {
+  WeighedJob on_time(100ms, 300ms);
+  on_time.deliver(0.8);
+  EXPECT_LT(on_time.weight(kShortPath), kAboveTurnAndFloor);
+
+  WeighedJob late(100ms, 300ms);
+  late.wait(100ms);
+  late.deliver(0.6);
+  EXPECT_LT(late.weight(kShortPath), kAboveTurnAndFloor);
+  late.deliver(0.2);
+  EXPECT_GT(late.weight(kShortPath), kAboveTurnAndFloor);
+}
+
+TEST(Sprint, IsShortAndThenRests) {
+  WeighedJob job(100ms, 300ms);
+  nearly_end_late(job).weight(kShortPath);
+  job.wait(11ms);
+  EXPECT_LT(job.weight(kShortPath), kAboveTurnAndFloor);
+  job.wait(40ms);
+  EXPECT_GT(job.weight(kShortPath), kAboveTurnAndFloor);
+}
+
+TEST(TurnPolicy, BringsItsFloorSoonerAfterACrowdUnlessItHasHadTheRateOfItsNic) {
   const auto weight_after = [](Duration wait, double stated_in_links) {
     const FlowFacts flow{.stated = WeighedJob::kLink * stated_in_links};
     WeighedJob job(100ms, 300ms);
@@ -141,12 +175,32 @@ TEST(TurnPolicy, DoubtsItsBestRateOnlyAfterALateBurstAndForACredibleStatedRate) 
     job.weight(flow);
     job.deliver(1);
     job.next_burst();
-    job.wait(30ms);
+    job.wait(40ms);
     return job.weight(flow);
   };
-  EXPECT_GT(weight_after(200ms, 4), 1);
-  EXPECT_LT(weight_after(50ms, 4), 0.1);
-  EXPECT_LT(weight_after(200ms, 50), 0.1);
+  EXPECT_GT(weight_after(200ms, 0), 1);
+  EXPECT_EQ(weight_after(200ms, 50), weight_after(200ms, 4));
+  EXPECT_LT(weight_after(80ms, 4), 0.2);
+  EXPECT_LT(weight_after(200ms, 1), 0.2);
+}
+
+TEST(Sprint, IsLeftOutAtTheRateOfTheNicAndBehindALongQueue) {
+  WeighedJob job(100ms, 300ms);
+  EXPECT_LT(nearly_end_late(job).weight({.stated = WeighedJob::kLink, .round_trip = 1ms}), kAboveTurnAndFloor);
+  EXPECT_LT(job.weight({.round_trip = 1ms, .has_room = false}), kAboveTurnAndFloor);
+  EXPECT_GT(job.weight({.stated = WeighedJob::kLink * 50, .round_trip = 1ms}), kAboveTurnAndFloor);
+}
+
+TEST(Sprint, BecomesRareIfItFindsNothing) {
+  WeighedJob job(100ms, 300ms);
+  int sprints = 0;
+  for (int burst = 0; burst < 100; ++burst) {
+    sprints += nearly_end_late(job).weight(kShortPath) > kAboveTurnAndFloor ? 1 : 0;
+    job.deliver(0.2);
+    job.next_burst();
+  }
+  EXPECT_GE(sprints, 6);
+  EXPECT_LE(sprints, 12);
 }
 
 TEST(TurnPolicy, IsFlatUnderFair) {
