@@ -75,7 +75,9 @@ def test_every_snippet_in_a_programming_language_has_a_test():
         "c": 2,
         "collectives": 1,
         "cpp": 2,
+        "how-it-works": 1,
         "metrics": 1,
+        "nccl": 1,
         "promises": 1,
         "python": 4,
         "pytorch": 2,
@@ -127,6 +129,26 @@ rank, *members = int(sys.argv[1]), *sys.argv[2:]
 endpoint = taketurns.GroupEndpoint(taketurns.Key.of_user(), members[rank])
 group = taketurns.Group(endpoint, rank, members, timeout=20)
 """
+
+
+def test_saying_when_a_job_computes(run):
+    step = textwrap.indent(snippet("how-it-works.md", "set_computing"), " ")
+    text = f"""
+def backward_pass():
+ for bucket in buckets:
+  time.sleep(0.02)
+  yield bucket
+for _ in range(2):
+ buckets, sums = numpy.ones((3, 100_000), numpy.float32), []
+{step}
+ assert (buckets == 2).all()
+print(endpoint.statistics()["bursts"]["expected_bytes"])
+"""
+    command, members = python("import os; os.environ['TAKETURNS_SHARED_MEMORY'] = '0'", OPEN_GROUP, text), free_addresses(2)
+    for size in run([*command, "0", *members], [*command, "1", *members]):
+        assert int(size) == pytest.approx(1_200_000, rel=0.02)
+
+
 ENDINGS = {
     "is killed": "os.kill(os.getpid(), 9)",
     "is killed in the sum": "group.all_reduce(numpy.ones(4), 'average', wait=False); time.sleep(0.2); os._exit(1)",

@@ -135,6 +135,19 @@ def test_the_hints_and_statistics_can_be_called():
     ranks.run(read_statistics, 1)
 
 
+def give_hints_to_the_plugin():
+    dist.init_process_group("gloo")
+    model, names, said = nn.parallel.DistributedDataParallel(nn.Linear(4, 1)), {}, []
+    exec(snippets("nccl.md")[0], {"model": model}, names)
+    names["taketurns_nccl"].set_computing = lambda is_computing, _: said.append(is_computing)
+    model(batch(0, 0)[0]).sum().backward()
+    assert said == [False, True, False]
+
+
+def test_one_line_gives_hints_to_the_nccl_plugin():
+    ranks.run(give_hints_to_the_plugin, 1)
+
+
 def pause_between_two_steps():
     dist.init_process_group("taketurns")
     dist.all_gather_object(processes := [None] * 3, os.getpid())

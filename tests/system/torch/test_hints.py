@@ -152,6 +152,23 @@ def test_nested_passes_do_not_cut_the_burst():
     ranks.run(train_with_reentrant_checkpoints, 2, TAKETURNS_SHARED_MEMORY="0")
 
 
+def train_with_checkpoints_and_no_hint():
+    dist.init_process_group("taketurns")
+    model = wrapped(4, is_reentrant=True)
+    longest = 0
+    for _ in range(6):
+        time.sleep(4 * longest)  # As a forward pass, which is the longest pause however busy the machine is.
+        dist.barrier()
+        began = time.monotonic()
+        step(model)
+        longest = max(longest, time.monotonic() - began)
+    assert expected_bytes() == pytest.approx(4 * LAYER_BYTES, rel=0.02)
+
+
+def test_nested_passes_are_learned_as_one_burst():
+    ranks.run(train_with_checkpoints_and_no_hint, 2, TAKETURNS_SHARED_MEMORY="0")
+
+
 def give_hints_to_the_plugin(compresses):
     import taketurns_nccl
 
