@@ -124,6 +124,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [large-idle-groups](large-idle-groups.md) | Let idle streams sleep, and probe only the next rank often. | Stands |
 | [wide-group](wide-group.md) | Run 1,024 ranks on 128 machines. They join and survive lost machines, but large sums are far from the limit. | A record |
 | [ending-a-call](ending-a-call.md) | Leave last words in TCP, and wait for no acknowledgement. | Stands |
+| [short-calls](short-calls.md) | Let chunks share their replies with the closing tokens, send by rendezvous, and poll only on a sound peak. | Stands |
 | [polling-through-a-call](polling-through-a-call.md) | Poll for as long as a small call's messages keep coming. | Stands |
 | [deaths-that-cannot-show-sooner](deaths-that-cannot-show-sooner.md) | Wait for the limit wherever a healthy job would look the same as a death. | Stands |
 | [signed-connections](signed-connections.md) | Let only a signed TCP close free a vote. | Stands |

@@ -87,3 +87,17 @@ Beside TCP the queue never empties, so a spell's least delay is no floor, and on
 A limit on packets shows when half-size packets carry half as much. It was tested with an nftables limit. Interrupt moderation, the hash of receive queues and a cloud's
 counters are read from the driver, and veth has none of them. So only the advice on those is tested, and no physical NIC has answered the queries. The kernel at hand had no RED,
 so early drops were tested only by their absence behind a tail-drop queue.
+
+## One queue, or many
+
+Weights act only through a queue that the jobs share. So the doctor overloads the path for 100 ms from three quarters of its ports, and times packets from the rest.
+
+| Option | Why not |
+| --- | --- |
+| Load from one port | It would overload one of several ECMP paths many times over, and the other ports would pass it as if they had queues of their own. |
+| Send the acks' marked packets from idle ports, in the spell that exists | Priority and a queue for each port would look the same. |
+| A third host as a witness | Only that shows a queue for each host. It needs a third role in the protocol, and could not tell such a queue from another route. The report names this limit. |
+
+These were reasoned, and only the chosen one was built. It is tested against an `htb` class for each port, since the kernel at hand has no `fq_codel`.
+
+The law now measures noise and rate, so two findings ask for no change: jitter, and a NIC that states more than its path carries. Every cloud machine had drawn both.

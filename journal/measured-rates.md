@@ -57,12 +57,29 @@ At a true 25 Gbit/s the one row costs a 2 MB sum 1.22 against 1.15, and nothing 
 
 A fast, long path pays once: its first call takes the ring, and its second opens the other flows. Six hosts at 25 Gbit/s and 20 ms took 161, 82 and then 42 ms, where the second call used to be fast already.
 
+## Slices
+
+A ring whose hop held under 128 KB had one segment. A host passes on only whole messages, so its NIC idled for the delay of every hop, where a ring over TCP streams.
+More segments would change which block an element is in, and so its bits. A slice is a part of one block of one segment, which keeps them, so slices may follow the measurement.
+
+| Later calls, on seeds 1 and 2 | No slices | Up to 4 messages in a hop | 8 | **16** | 16, of 32 KB or more |
+| --- | --- | --- | --- | --- | --- |
+| 16 hosts at 200 Mbit/s with 1 ms of jitter, 1.9 MB | 1.87, 1.86 | 1.37 | 1.31, 1.32 | 1.31, 1.32 | 1.42 |
+| 32 such hosts, 3.9 MB | 1.56, 1.37 | 1.56 | 1.47, 1.53 | 1.54, 1.51 | 1.41 |
+| 64 hosts as above, 4 MB, no stated rate | 1.52, 1.77 | 1.52 | 1.27, 1.38 | 1.37, 1.31 | 1.30 |
+| 14 times the rate stated | 1.45, 1.54 | 1.45 | 1.39, 1.37 | 1.32, 1.44 | 1.37 |
+| The true rate | 1.56, 1.30 | 1.56 | 1.14, 1.16 | 1.09, 1.09 | 1.10 |
+
+The rest of the gap was not the flows' pace, as guessed above, but their bids: the second level's flows ran alone with a tenth of one. With [a bid for each level](wide-jobs.md) too, seed 3 gave 1.13, 1.13 and 1.10 for the last three rows,
+and 1.35, 1.23 and 1.29 for their first calls. The 32 noisy hosts stayed at 1.60.
+
+**Slicing by a guessed rate was a trap.** On a fast, long path the slices were too quick to time, so the rate stayed unknown and the ring was kept for ever. Slices now wait for a measured rate, and last 250 µs at it.
+
 ## First calls
 
 A first broadcast of 250 KB to 256 ranks on 32 hosts took 93 times its limit, against 5.3 for later ones. Each hop opened its stream only when its data came, and its receiver only once the call was verified, so Offers were turned away and waited for a retry.
 Both ends now open every stream when the call starts. That gives 8.6, against a target of 8, and 13.2 under the next law. What is left is four round trips: two for a new session, one for the stream, and one that was not traced.
-A rank that calls late still turns an early Offer away, and its sender then waits for a retry. [A patch](unfinished/ask-for-early-offers.patch) has the receiver ask for it on opening.
-It passes its own test. It shifts the timing of every simulated stream, and the other tests were not run on it.
+A rank that calls late turns an early Offer away. It now [asks for that Offer](short-calls.md#first-uses) when it opens.
 
 ## Calls side by side
 

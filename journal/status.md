@@ -14,7 +14,7 @@ whose truth is known. A collector or an HTTP port was not built: either would be
 - A collective ends on all ranks together, so the straggler is the rank that waits least. Under the plugin, it is the one that starts sending last.
 - A hung rank is the one whose count of calls is behind, or whose peers get no answer.
 - A bad NIC is the host that all bad paths have in common.
-- Jobs meet if they are seldom both fast while both send. Lost time is the time beyond what the same bytes take alone.
+- Jobs meet if their queues move together, or if they are slow whenever both send. Lost time is the time beyond what the same bytes take alone.
 
 ## What was wrong at first
 
@@ -68,3 +68,52 @@ Microseconds for a sum between two hosts, in four alternating rounds:
 | Hung | 116, 95, 93, 85 | 8,127, 7,292, 7,605, 8,607 |
 
 The rounds vary too much to show a cost of a few percent. A straggler under the plugin was not tried, nor were hosts with separate clocks.
+
+## Agreeing with the jobs' clocks
+
+**Problem.** On a path of 40 ms, `status` said "take turns" above a drawing of collisions, and gave 0% to 13% for jobs that lost 17% to 21%. It had three faults. The verdict came from a model of cost, and not from the drawing.
+A job that was never alone took its share for the path's rate. And such jobs were never "fast", so they did not seem to meet.
+
+The choices below were made on 60 recordings of real jobs on six paths of `bench/noisy_path`, under both policies, on a busy machine.
+
+### Who meets
+
+Pairs from different recordings stand for jobs on separate links.
+
+| Evidence | Jobs on one link | On separate links |
+| --- | --- | --- |
+| Both are fast, over what chance gives (the old rule, under 0.3) | 0 to 2.9, above all with five jobs | Under 0.3 in 5% of pairs, and more in the first seconds |
+| The product of their rates, over that of their means | 0.14 to 0.8, and near 1 when they always collide | Under 0.77 in 5% |
+| Rank correlation of their queues, in samples of a round trip | 0.62 to 0.99 | Over 0.39 in 5%, and up to 0.78 |
+| The same for the queues' steps | 0.36 to 0.96 | Over 0.32 in 5% |
+
+The two correlations are averaged, and must pass 0.5 and five standard deviations. The product stays for policers and separate queues. Between "meet" and "apart" lies "the files do not show".
+The grid of 2 ms ticks gave way to one running sum for each job, which the drawing, the verdict and the lost time all read.
+
+### Lost time
+
+| The time of a burst alone comes from | Figures that were over 5 points off |
+| --- | --- |
+| The rate of the job's lone moments, or else its top rate (the old rule) | 247 of 636 |
+| The median of its lone bursts, or else its lone moments, or else the joint rate and 1.5 round trips | 84 of 1,325 |
+| The joint rate before lone moments, capped by the job's own 95th percentile | 49 |
+| Capped by its best moment | 42 |
+| **And the upper quartile of its lone bursts** | 35, of which 21 are one run whose lone twin met a busier machine |
+
+The wrong guess was that a lone moment shows the path's rate. On a long path it is often the repair after a collision, and even the next lone burst opens slowly.
+Bursts beyond the end of a rival's file had counted as lone. With under three bursts the error reached 27 points, so no figure is given then.
+A mean over 30 s lagged over 8 points behind the last six calls in one report of 11, so the text gives the last 8 s first.
+
+`bench/noisy_path/beside_status.py` gave these, on 32 quiet cores and fresh seeds. The errors are in points.
+
+Over five paths with round trips of 0.2 to 40 ms, with three jobs or five, 19 of 2,169 figures were over 5 points off, and none of 517 verdicts was wrong.
+
+### The scenario
+
+Each job is a ring of two ranks, on a link with the measured rate and delay. `delay_jitter` is the law's own measure of noise: in the simulator, that came to between 0.4 and 3.4 times the key, at 100 and 1,000 Mbit/s, and to nothing in one case.
+At first each job's compute time was what its estimated burst left of its period. Equal jobs then differed by a percent and drifted through each other, so `compare` promised 7.5% on a quiet path where turns gained nothing. It is now the measured pause.
+
+### The other findings
+
+Under the new law the recordings lost up to 7% of their packets to full queues, and at most 0.1% passed for stray loss, so `TaketurnsLossyPath` holds. No straggler was invented.
+A NIC was called slow in 8 reports, in jobs that met others unseen, and in none once those were seen. The rules for hangs and failures read nothing that the law sets, so none could go.

@@ -55,7 +55,8 @@ It gave three hosts 37 odd command lines and settings, and then 90 kills, freeze
 | Two hosts with each other's `--rank` were reported as dead. | Each gave the other's address for itself. | The meeting names the mistake. |
 | A host without descriptors blamed its neighbour, and one without threads was not named. | `accept` failed unseen, and the thread's error was of another type. | Both name the host and the cause. |
 
-If TCP alone is cut in mid-run, the hosts still say only that a sum has stalled.
+If TCP alone was cut in mid-run, the hosts said only that a sum had stalled. `TCP_USER_TIMEOUT` now fails the one connection whose data goes unanswered, after twice the silence, so that a dead host is still named first.
+A firewall that sends resets looked like a neighbour's own abort, so a host that fails now closes nothing until it has told the others. A cut within the very last sum of a run can still show only as a stall.
 
 ## Between real machines
 

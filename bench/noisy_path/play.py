@@ -51,6 +51,7 @@ class Case:
 @dataclass(frozen=True)
 class Record:
     calls: list[list[list[Call]]]  # by job and rank; a rank that failed or ran out of time has too few
+    start: float  # by the monotonic clock
     tcp_share: float  # the part of the link that the job beside them had
     loss: float
     queue: float  # a packet's mean wait, in seconds
@@ -107,6 +108,7 @@ def start_rank(case: Case, job: int, rank: int, start: float, folder: str) -> Pr
     members = [f"10.0.0.{path.host_of(job, each) + 1}:{7000 + job}" for each in range(path.ranks)]
     place = words(rank=rank, start=start, seed=100 * case.seed + job, members=members)
     private = {"TAKETURNS_INTERFACE": "eth0", "XDG_CONFIG_HOME": folder, "XDG_RUNTIME_DIR": folder}
+    private |= {"TAKETURNS_JOB": f"job{job}", "RANK": str(rank)}
     command = [str(case.programs / "noisy_job"), *work, *place]
     return subprocess.Popen(command, env=os.environ | case.variables | private, stdout=subprocess.PIPE, text=True)
 
@@ -159,4 +161,4 @@ def play(case: Case) -> Record:
         raise OSError("the wire failed")
     beside = calls.pop()[0] if path.beside else []
     tcp_share = TCP_BURSTS * path.burst / 1e3 * len(beside) / (beside[-1][1] - beside[0][0]) if beside else 0
-    return Record(calls, tcp_share, *map(float, summary.split()))
+    return Record(calls, start, tcp_share, *map(float, summary.split()))

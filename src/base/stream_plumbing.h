@@ -17,6 +17,8 @@ class StreamPlumbing {
   virtual std::optional<Address> misdirection() const { return std::nullopt; }
   /// A receiver reports its commits so far at once, as ReceiverOptions::prompt_commits does for all.
   virtual void hurry_commits() {}
+  /// A patient sender lets the news of its messages' arrival and commit wait for another reply, or a millisecond.
+  virtual void set_patient(bool /*is_patient*/) {}
 
   /// For a stream that has none, the calls do nothing.
   static StreamPlumbing& of(Stream& stream) {

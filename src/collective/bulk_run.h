@@ -72,6 +72,7 @@ class BulkRun {
   size_t unverified_ = SIZE_MAX;  // The call's peers, when its links were last reviewed.
   bool may_write_ = false;        // What peers send, to the caller's memory.
   bool has_written_ = false;
+  bool is_patient_ = false;  // Nothing but the call's end needs the acknowledgements of its chunks.
   bool bypasses_cache_ = false;
 };
 

@@ -12,6 +12,8 @@ constexpr size_t kStagedAhead = 4;
 constexpr size_t kMaxTasks = 32;
 /// A rank's own block is copied only with fewer tasks than this, so that it fills the gaps in the network's work.
 constexpr size_t kMaxTasksForCopy = 2;
+/// Two copies at once wake another lane, which pays only if more than so many are left.
+constexpr size_t kCopiesWorthALane = 32;
 /// What a peer sends before its buffers are posted must be copied once more. Through shared memory there is no long
 /// round trip to cover, so a peer that calls first sends only enough to start the pipeline.
 constexpr Bytes kSharedMemoryWindow{kChunkSize};
@@ -32,7 +34,8 @@ BulkRunner::BulkRunner(Environment& environment, const Roster& roster, std::stri
                              },
                          .dealer = dealer}) {}
 
-void BulkRunner::start(BulkRun& run) {
+void BulkRunner::start(BulkRun& run, bool may_be_patient) {
+  run.is_patient_ = may_be_patient && run.timer_ == nullptr && run.budget_ == BulkPlan::kNoBudget;
   runs_.push_back(&run);
   wanting_.push_back(&run);
   if (!run.flows_.empty()) {
@@ -90,7 +93,7 @@ void BulkRunner::advance() {
     if (link.sends.items.empty() && link.receives.items.empty() && !link.is_pending) links_.erase(peer);
   }
   start_tasks(ready_tasks_, kMaxTasks * width());
-  start_tasks(own_copies_, kMaxTasksForCopy * width());
+  start_tasks(own_copies_, (own_copies_.size() > kCopiesWorthALane ? kMaxTasksForCopy : 1) * width());
 }
 
 void BulkRunner::release(Item item) {
@@ -163,7 +166,7 @@ void BulkRunner::send_chunks(int peer, Link& link) {
     const Piece& piece = queue.items[queue.begun].step().from[0];
     channels_.send(
         peer, {{run.address_of(piece), piece.size}, piece.is_scratch() ? run.progress_[piece.maker].buffer : nullptr},
-        flow != run.flows_.end() ? flow->second : FlowSplit());
+        flow != run.flows_.end() ? flow->second : FlowSplit(), run.is_patient_ && runs_.size() == 1);
   }
   for (; queue.begun > 0 && channels_.is_done_with(peer, channels_.messages_sent(peer) - queue.begun + 1);
        --queue.begun) {

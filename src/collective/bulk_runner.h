@@ -31,8 +31,9 @@ class BulkRunner {
   BulkRunner(Environment& environment, const Roster& roster, std::string kind, Dealer* dealer,
              std::function<void()> on_change);
 
-  /// Runs must start in the order of their calls. Each must last until it is done, or until stop().
-  void start(BulkRun& run);
+  /// Runs must start in the order of their calls. Each must last until it is done, or until stop(). A patient
+  /// one's peers must hurry their acknowledgements when the call closes.
+  void start(BulkRun& run, bool may_be_patient);
   /// A run takes no data that could belong to another call. Call this whenever more of its peers may be verified.
   void on_signatures(BulkRun& run, bool are_earlier_runs_verified);
   /// Call this whenever its staging may have loaded more.

@@ -190,6 +190,7 @@ bool Scheduler::advance(Collective& collective, const Earlier& earlier) {
   }
   if (collective.state == State::eager_done && may_close(collective)) {
     collective.state = State::closing;
+    hurry_acknowledgements(collective);
     if (collective.timer != nullptr) collective.eager.barrier().state_rate(collective.timer->megabits());
   }
   return collective.state == State::closing && eager_.pass_barrier(collective.eager) && collective.bulk_left.none() &&
@@ -212,7 +213,8 @@ void Scheduler::advance_bulk(Collective& collective, size_t size_class, const Ea
   if (!run) {
     run = std::make_unique<BulkRun>(collective.plan.bulk[size_class], collective.plan.kernel, collective.eager,
                                     layout_->topology(), collective.timer, collective.completion.staging);
-    runner.start(*run);
+    // Only in a short call on a short path does each reply count.
+    runner.start(*run, size_class == 0 && !layout_->topology().crossing().is_long());
   }
   runner.on_loaded(*run);
   runner.on_signatures(*run, !earlier.unverified[size_class]);
@@ -220,6 +222,14 @@ void Scheduler::advance_bulk(Collective& collective, size_t size_class, const Ea
   if (!run->is_done()) return;
   run.reset();
   collective.bulk_left.reset(size_class);
+}
+
+// A patient sender's chunks are acknowledged with its token, if that is still to come.
+void Scheduler::hurry_acknowledgements(const Collective& collective) {
+  for (const BulkStep& step : collective.plan.bulk[0].steps) {
+    if (step.kind == BulkStep::Kind::receive && !collective.eager.barrier().awaits(step.peer))
+      runners_[0]->channels().hurry(step.peer);
+  }
 }
 
 void Scheduler::succeed_oldest() {

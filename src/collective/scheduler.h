@@ -115,6 +115,7 @@ class Scheduler {
   void find_prerequisite(Collectives::iterator collective);
   bool advance(Collective& collective, const Earlier& earlier);
   void advance_bulk(Collective& collective, size_t size_class, const Earlier& earlier);
+  void hurry_acknowledgements(const Collective& collective);
   void succeed_oldest();
   bool is_abandoned(const Collective& collective) const;
   bool may_close(const Collective& collective);

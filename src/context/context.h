@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/spare_buffers.h"
 #include "context/address_book.h"
 #include "context/declared_waits.h"
 #include "context/last_words.h"
@@ -81,6 +82,7 @@ struct Context {
   Bytes received;                  ///< Payload that the application has been handed.
   SpareTasks<SendTask> send_tasks;
   SpareTasks<OpenTask> open_tasks;
+  SpareBuffers spare_buffers;
   size_t digest_allowance = 0;  ///< What this pass has left of kDigestedPerPass.
   uint64_t packets_rejected = 0;
   std::vector<std::byte> frames_in;  ///< Holds the decrypted frames of the control packet that is being read.

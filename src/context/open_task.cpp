@@ -61,7 +61,7 @@ void OpenTask::run(LaneIndex lane) {
 std::span<const Arrival> OpenTask::run_from(size_t first) const {
   const auto is_followed = [this](const Arrival& packet, const Arrival& next) {
     const DataHeader& header = packet.covered.header;
-    return has_opened(packet) && has_opened(next) && header.packet.kind == kind::kData &&
+    return has_opened(packet) && has_opened(next) && (header.packet.kind & ~kind::kPatient) == kind::kData &&
            next.number == packet.number + 1 && next.covered.message == packet.covered.message &&
            next.covered.header.offset == packet.end() && next.covered.header.message_length == header.message_length;
   };

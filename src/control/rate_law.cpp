@@ -364,7 +364,8 @@ void RateLaw::on_receiver_overflow(Time now) {
 
 ControllerStatus RateLaw::status() const {
   return {.guard = contest_.state(),
-          .policer_rate = Rate::bytes_per_second(losses_.policer() ? losses_.policer()->rate() * packet_ : 0)};
+          .policer_rate = Rate::bytes_per_second(losses_.policer() ? losses_.policer()->rate() * packet_ : 0),
+          .noise = from_seconds(noise_.mean())};
 }
 
 // The pace does the work. The window only stops a flow whose Acks have ceased.
@@ -374,7 +375,8 @@ Allowance RateLaw::allowance(Time /*now*/) const {
   // More may be queued behind the bytes that were small enough to go at once.
   if (!has_price_ && opening_ > 0 && is_measured_) window = std::min(window, std::max(1.2 * last_size_, peak() * span));
   const double best = std::max(peak(), share_);
-  const bool is_fast = best > params_.fast_gbits * 1e9 / 8;
+  // A shaper's bucket passes at any rate, and would keep a slow flow polling.
+  const bool is_fast = (best_.sound() > 0 ? best_.sound() : best) > params_.fast_gbits * 1e9 / 8;
   return {
       .window = Bytes(1) * window + Bytes(1),
       .rate = Rate::bytes_per_second(pace_),

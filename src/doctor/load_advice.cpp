@@ -23,36 +23,20 @@ std::optional<std::string> why_inconclusive(const Direction& direction) {
                      to_string(load.delivery_rate), load.overran_receiver ? "receiving" : "sending");
 }
 
-Finding judge_lower_bound(const End& from, const std::string& why_only_that) {
-  const Rate stated = from.settings.nic_rate > Rate() ? from.settings.nic_rate : from.host.nic_rate.value_or(Rate());
-  const std::optional<Load>& load = from.outbound.load;
-  if (!load || stated == Rate() || load->delivery_rate <= stated * kRateTolerance) {
-    return {"rate", Verdict::unknown, why_only_that};
-  }
-  return {"rate", Verdict::change,
-          fmt::format("The path carries at least {}, but senders keep to {} and leave the rest idle.",
-                      to_string(load->delivery_rate), to_string(stated)),
-          fmt::format("Set {}, or to the NIC's true rate.", setting("nic_rate", to_string(load->delivery_rate)))};
-}
-
-Finding judge_rate(const End& from, Rate measured) {
-  const std::string text = fmt::format("The path carries {}", to_string(measured));
-  const std::string remedy = fmt::format("If no other traffic shared the path, and no other peer is faster, set {}.",
-                                         setting("nic_rate", to_string(measured)));
+// Flows find a path's rate by themselves, so only a stated rate that holds them below it calls for a change.
+Finding judge_rate(const End& from, const std::optional<std::string>& why_only_a_bound) {
   const bool is_set = from.settings.nic_rate > Rate();
-  const std::optional<Rate> stated = is_set ? from.settings.nic_rate : from.host.nic_rate;
-  if (!stated) {
-    return {"rate", Verdict::note, text + ". The NIC states no rate, so each endpoint learns it in its first burst.",
-            remedy};
+  const Rate stated = is_set ? from.settings.nic_rate : from.host.nic_rate.value_or(Rate());
+  const Rate measured = from.outbound.load.value_or(Load()).delivery_rate;
+  const std::string text =
+      fmt::format("The path carries {}{}", why_only_a_bound ? "at least " : "", to_string(measured));
+  if (stated > Rate() && measured > stated * kRateTolerance) {
+    return {"rate", Verdict::change,
+            fmt::format("{}, but {} {}, so senders leave the rest idle.", text,
+                        is_set ? "nic_rate is" : "the NIC states", to_string(stated)),
+            fmt::format("Set {}, or to the NIC's true rate.", setting("nic_rate", to_string(measured)))};
   }
-  const std::string both =
-      fmt::format("{}, and {} {}.", text, is_set ? "nic_rate is" : "the NIC states", to_string(*stated));
-  if (*stated > measured * kRateTolerance) {
-    return {"rate", Verdict::change, both + " Senders must find the true rate in each new flow.", remedy};
-  }
-  if (measured > *stated * kRateTolerance)
-    return {"rate", Verdict::change, both + " Senders leave the rest idle.", remedy};
-  return {"rate", Verdict::ok, both};
+  return {"rate", why_only_a_bound ? Verdict::unknown : Verdict::ok, why_only_a_bound.value_or(text + ".")};
 }
 
 // Flows shorten their queue when it overflows, so no size calls for a change.
@@ -69,6 +53,22 @@ Finding judge_buffer(const Load& load) {
   return {"queue", Verdict::ok,
           fmt::format("The narrowest link queues {}{}, or {}.", load.overflowed() ? "" : "at least ",
                       to_string(load.queue), to_string(queued))};
+}
+
+// Weights act only through a queue that the jobs have in common.
+Finding judge_sharing(const Direction& way) {
+  const Load load = way.beside_idle_ports.value_or(Load());
+  if (!load.marked_queue || load.overran_receiver || load.queue < std::max(kShortestBuffer, 4 * way.jitter))
+    return {"sharing", Verdict::unknown, "No queue was built that could show whether jobs would share it."};
+  const std::string text = fmt::format("Some ports built a queue of {}, and packets from others waited {}.",
+                                       to_string(load.queue), to_string(*load.marked_queue));
+  if (*load.marked_queue > load.queue / 2) {
+    return {"sharing", Verdict::ok,
+            text + " So jobs between these hosts share one queue. A queue for each host would not show here."};
+  }
+  return {"sharing", Verdict::note,
+          text + " So ports have separate queues, as under fq_codel, and jobs find their turns slowly or not at all.",
+          "Give the jobs one FIFO queue at the narrowest link."};
 }
 
 // Data is not ECN-capable, so a queue that would mark TCP's packets drops it instead.
@@ -96,11 +96,12 @@ std::optional<Finding> judge_packet_limit(const Direction& way, const Load& load
 
 std::vector<Finding> judge_load(const End& from) {
   if (const std::optional<std::string> reason = why_inconclusive(from.outbound)) {
-    return {judge_lower_bound(from, *reason),
-            {"queue", Verdict::unknown, "No buffer was filled, so none was measured."}};
+    return {judge_rate(from, reason),
+            {"queue", Verdict::unknown, "No buffer was filled, so none was measured."},
+            judge_sharing({})};
   }
   const Load& load = from.outbound.load.value();
-  std::vector findings{judge_rate(from, load.delivery_rate), judge_buffer(load)};
+  std::vector findings{judge_rate(from, std::nullopt), judge_buffer(load), judge_sharing(from.outbound)};
   for (const std::optional<Finding>& finding : {judge_early_drops(load), judge_packet_limit(from.outbound, load)}) {
     if (finding) findings.push_back(*finding);
   }

@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr Rate kFirstRate = Rate::bits_per_second(10e6);
 constexpr Duration kShortSpell = 30ms;
 constexpr Duration kLongSpell = 250ms;
+constexpr Duration kMiddlingSpell = 100ms;
 constexpr int kMaxLongSpells = 5;
 constexpr int kMaxRepeats = 3;
 // A gap in sending lowers the measured rate by twice its part of the spell.
@@ -27,7 +28,7 @@ constexpr double kNotableDrops = 0.02;  // Of what was sent. Fewer hardly change
 class Ramp {
  public:
   Ramp(Conversation& conversation, LoadShape shape)
-      : conversation_(conversation), link_(conversation.link()), shape_(std::move(shape)) {}
+      : conversation_(conversation), link_(conversation.link()), shape_(std::move(shape)), mark_ports_(shape_.ports) {}
 
   // A late thread can make a short spell look like the limit, so only a long one ends the search.
   Load run() {
@@ -47,6 +48,19 @@ class Ramp {
     const Bytes full = std::exchange(shape_.packet_size, shape_.packet_size * 0.5);
     const Load load = send_spell(path_rate * kNearlyFull, kLongSpell);
     shape_.packet_size = full;
+    return load;
+  }
+
+  // The load keeps most ports, so that it fills every ECMP path. Its batches are small, since a packet waits for one of
+  // each port even where every port has its own queue.
+  Load beside_idle_ports(Rate path_rate) {
+    const LoadShape whole = shape_;
+    const auto idle = shape_.ports.end() - std::max<ptrdiff_t>(1, std::ssize(shape_.ports) / 4);
+    mark_ports_.assign(idle, shape_.ports.end());
+    shape_.ports.erase(idle, shape_.ports.end());
+    shape_.mark = mark_ports_.front().dscp;
+    const Load load = send_spell(path_rate * 2, kMiddlingSpell, kBatchTime / 4);
+    mark_ports_ = (shape_ = whole).ports;
     return load;
   }
 
@@ -75,11 +89,11 @@ class Ramp {
     return load.saturated() || load.sent / load.duration < intended * kKeptPace;
   }
 
-  Load send_spell(Rate rate, Duration span) {
+  Load send_spell(Rate rate, Duration span, Duration batch_time = kBatchTime) {
     ++spell_;
     const auto max_count = static_cast<int>(std::min(kMaxBatchDatagrams, kMaxBatchBytes / shape_.packet_size.count()));
     const int count =
-        shape_.in_batches ? std::clamp(static_cast<int>(rate * kBatchTime / shape_.packet_size), 1, max_count) : 1;
+        shape_.in_batches ? std::clamp(static_cast<int>(rate * batch_time / shape_.packet_size), 1, max_count) : 1;
     const Bytes batch = shape_.packet_size * count;
     Load load;
     const Time began = now();
@@ -105,7 +119,8 @@ class Ramp {
   }
 
   void send(SendOptions options, bool is_mark) {
-    const WorkingPort& port = shape_.ports[(is_mark ? marks_++ : batches_++) % shape_.ports.size()];
+    const WorkingPort& port =
+        is_mark ? mark_ports_[marks_++ % mark_ports_.size()] : shape_.ports[batches_++ % shape_.ports.size()];
     options.port = port.index;
     if (!is_mark) options.dscp = port.dscp;
     link_.send(Filler{spell_, to_wire(now().time_since_epoch() + port.least_delay), is_mark}, options);
@@ -132,6 +147,7 @@ class Ramp {
   Conversation& conversation_;
   Link& link_;
   LoadShape shape_;
+  std::vector<WorkingPort> mark_ports_;
   Tally tally_;  // Of the last spell.
   uint32_t spell_ = 0;
   uint32_t socket_drops_ = 0;
@@ -144,8 +160,10 @@ class Ramp {
 void measure_loads(Conversation& conversation, const LoadShape& shape, bool own_class, Direction& direction) {
   Ramp ramp(conversation, shape);
   const Load& load = direction.load.emplace(ramp.run());
-  if (load.saturated() && !load.overran_receiver && load.delivery_rate > kFirstRate)
+  if (load.saturated() && !load.overran_receiver && load.delivery_rate > kFirstRate) {
     direction.half_size_load = ramp.in_half_size_packets(load.delivery_rate);
+    if (shape.ports.size() > 1) direction.beside_idle_ports = ramp.beside_idle_ports(load.delivery_rate);
+  }
   if (own_class) direction.beside_tcp = ramp.beside_tcp(load.delivery_rate);
 }
 

@@ -14,7 +14,7 @@ struct LoadShape {
 
 /// Doubles the rate in short spells until the path or the sender falls behind, and then sends one longer spell at twice
 /// what got through, to fill the buffer. The path is never offered much more than twice its rate.
-/// It then tries smaller packets, and TCP beside the data if that has `own_class`.
+/// It then tries smaller packets, idle ports beside the load, and TCP beside the data if that has `own_class`.
 void measure_loads(Conversation& conversation, const LoadShape& shape, bool own_class, Direction& direction);
 
 }  // namespace taketurns::doctor

@@ -199,8 +199,9 @@ struct Direction {
   std::optional<Marks> data_marks;
   int ports_without_class = 0;  ///< Working ports whose packets vanish if they have the data's DSCP.
   std::optional<PacketKinds> kinds;
-  std::optional<Load> load;            ///< The heaviest that was sent.
-  std::optional<Load> half_size_load;  ///< A little under the rate that it found, in packets of half the size.
+  std::optional<Load> load;               ///< The heaviest that was sent.
+  std::optional<Load> half_size_load;     ///< A little under the rate that it found, in packets of half the size.
+  std::optional<Load> beside_idle_ports;  ///< Its marked packets are like the data, but come from other ports.
   std::optional<BesideTcp> beside_tcp;
 
   /// These count the probes of the working ports.
@@ -225,7 +226,8 @@ struct Direction {
     TAKETURNS_FIELD(round_trip), TAKETURNS_FIELD(jitter), TAKETURNS_FIELD(hops);
     TAKETURNS_FIELD(mtu), TAKETURNS_FIELD(batches), TAKETURNS_FIELD(marks), TAKETURNS_FIELD(kinds);
     TAKETURNS_FIELD(data_marks), TAKETURNS_FIELD(ports_without_class);
-    TAKETURNS_FIELD(load), TAKETURNS_FIELD(half_size_load), TAKETURNS_FIELD(beside_tcp);
+    TAKETURNS_FIELD(load), TAKETURNS_FIELD(half_size_load), TAKETURNS_FIELD(beside_idle_ports);
+    TAKETURNS_FIELD(beside_tcp);
   }
 };
 

@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 constexpr Duration kDelayResolution = 100us;
 // Two equally likely routers are both seen in this many answers, 97 times in 100. Linux gives no more at once.
 constexpr int kEnoughAnswers = 6;
-constexpr double kJitterPartOfBudget = 0.1;
 
 std::vector<Port> ports_where(const Direction& direction, bool answered) {
   std::vector<Port> chosen;
@@ -141,13 +140,11 @@ Finding judge_loss(const Direction& direction) {
   return {"loss", Verdict::change, text, remedy};
 }
 
-Finding judge_delay(const End& from) {
-  const std::string text = fmt::format("The round trip takes {}, and the delay this way varies by {}.",
-                                       to_string(from.outbound.round_trip), to_string(from.outbound.jitter));
-  if (from.outbound.jitter <= from.settings.queue_budget * kJitterPartOfBudget) return {"delay", Verdict::ok, text};
-  return {"delay", Verdict::change, text + " Senders keep a queue of many times that, which the buffers may not hold.",
-          "If other traffic shares the path, run again without it. Otherwise give the hosts' network interrupts and "
-          "virtual switches cores of their own."};
+// Flows measure the noise and allow for it, so none calls for a change.
+Finding judge_delay(const Direction& direction) {
+  return {"delay", Verdict::ok,
+          fmt::format("The round trip takes {}, and the delay this way varies by {}.", to_string(direction.round_trip),
+                      to_string(direction.jitter))};
 }
 
 Finding judge_mtu(const End& from) {
@@ -239,7 +236,7 @@ std::vector<Finding> judge_paths(const End& from) {
   const std::vector<Port> working = ports_where(direction, true);
   if (working.empty()) return {judge_ports(direction)};
   std::vector findings{judge_ports(direction), judge_multipath(direction, working),
-                       judge_loss(direction),  judge_delay(from),
+                       judge_loss(direction),  judge_delay(direction),
                        judge_mtu(from),        judge_dscp(from)};
   if (from.settings.dscp != 0) findings.push_back(judge_data_dscp(from, working.size()));
   return findings;

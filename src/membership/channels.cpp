@@ -218,13 +218,14 @@ void Channels::redirect(int peer, Link& link) {
   open_sender(peer, address);
 }
 
-void Channels::send(int peer, Payload message, FlowSplit split) {
+void Channels::send(int peer, Payload message, FlowSplit split, bool is_patient) {
   SendStream* stream = sender(peer);
   Link& link = links_[peer];
   ++link.sent;
   if (link.sender ? is_opening(stream) : link.turn != Turn::none) link.unanswered.push_back(message);
   if (stream == nullptr) return;
   stream->set_split(split);
+  StreamPlumbing::of(*stream).set_patient(is_patient);
   stream->send(std::move(message));
 }
 
@@ -248,9 +249,13 @@ void Channels::commit(int peer, bool is_awaited) {
   Link& link = links_[peer];
   if (link.uncommitted && if_working(link.receiver)) {
     link.receiver->commit(*link.uncommitted);
-    if (is_awaited) StreamPlumbing::of(*link.receiver).hurry_commits();
+    if (is_awaited) hurry(peer);
   }
   link.uncommitted.reset();
+}
+
+void Channels::hurry(int peer) {
+  if (ReceiveStream* stream = if_working(links_[peer].receiver)) StreamPlumbing::of(*stream).hurry_commits();
 }
 
 void Channels::relocate_messages(const Relocation& relocation) {

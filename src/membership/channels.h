@@ -44,13 +44,15 @@ class Channels {
   void listen(int peer);
   /// Opens the streams that were waiting for their peers' seats or addresses.
   void open_deferred();
-  /// See SendStream::set_split().
-  void send(int peer, Payload message, FlowSplit split = {});
+  /// See SendStream::set_split() and StreamPlumbing::set_patient().
+  void send(int peer, Payload message, FlowSplit split = {}, bool is_patient = false);
   void post(int peer, std::span<std::byte> buffer);
   std::optional<Message> receive(int peer);
   /// Acknowledges all that has been received from the peer. On urgent streams, that waits for up to a millisecond to
   /// share a packet, unless the peer waits for it.
   void commit(int peer, bool is_awaited = false);
+  /// Sends at once whatever acknowledgement is still waiting.
+  void hurry(int peer);
   /// These two are Relocatable::relocate(), for all the streams.
   void relocate_messages(const Relocation& relocation);
   bool relocate_buffers(const Relocation& relocation);

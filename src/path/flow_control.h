@@ -38,8 +38,9 @@ class FlowControl {
   Bytes next_batch();
   /// Whether other lanes may send the flow's batches.
   bool may_use_lanes() const;
-  /// Counts a batch, and says whether it should be acknowledged at once.
-  bool asks_for_ack(Bytes batch, bool has_more);
+  /// Counts a batch, and says whether it should be acknowledged at once. A patient stream's last batch needs
+  /// that no sooner than any other.
+  bool asks_for_ack(Bytes batch, bool has_more, bool is_patient);
   bool asks_for_urgent_ack(Bytes batch, Bytes window) { return sizer_.asks_for_urgent_ack(batch, window); }
   bool ack_is_delayed() const { return sizer_.ack_is_delayed(); }
   /// How often to probe the path's delay while the flow waits with nothing in flight.

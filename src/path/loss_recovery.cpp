@@ -22,9 +22,9 @@ uint64_t bits_below(uint64_t count) { return count >= 64 ? UINT64_MAX : (uint64_
 
 bool LossRecovery::Run::can_append(const SentPacket& packet) const {
   const Fragment& next = packet.fragment;
-  return count < kMaxCount && next.message == all.fragment.message && all.fragment.length == count * part &&
-         next.offset == all.fragment.offset + all.fragment.length && next.length <= part &&
-         (packet.size - next.length) * count == all.size - all.fragment.length;
+  return count < kMaxCount && packet.binding == all.binding && next.message == all.fragment.message &&
+         all.fragment.length == count * part && next.offset == all.fragment.offset + all.fragment.length &&
+         next.length <= part && (packet.size - next.length) * count == all.size - all.fragment.length;
 }
 
 SentPacket LossRecovery::Run::packets(uint32_t from, uint32_t to) const {

@@ -18,6 +18,9 @@ struct Segment {
   Duration overlapped{};  ///< The part of `busy` in which the job still computed, so that a delay cost it nothing.
 };
 
+/// A log drops older ones.
+inline constexpr size_t kMaxSegments = 1024;
+
 struct TrafficCounts {
   Bytes delivered;
   Bytes retransmitted;
@@ -41,8 +44,10 @@ struct PeerActivity {
   std::string address;
   int rank = -1;  ///< Negative if no group has named it.
   TrafficCounts total;
-  TrafficCounts recent;  ///< Over the last half minute or so.
-  Rate nic_rate;         ///< Zero if the interface states none.
+  TrafficCounts recent;   ///< Over the last half minute or so.
+  Rate nic_rate;          ///< Zero if the interface states none.
+  Duration round_trip{};  ///< On an empty path. Zero if unknown.
+  Duration noise{};       ///< By how much hosts and tunnels vary the delay, as the control law reckons it.
   /// The peer's clock less this one's, modulo kClockPeriod. It is negative if unknown.
   Duration clock_offset{-1};
   bool is_silent = false;
@@ -104,7 +109,6 @@ struct EndpointActivity {
   uint64_t packets_rejected = 0;
   Duration time_lost{};
   Duration timer_lateness{};
-  Duration queue_budget{};
   int nics_down = 0;
   bool expects_data = false;  ///< The application has asked for a message that has not come.
   std::string failure;        ///< The error of the latest operation or stream to fail.

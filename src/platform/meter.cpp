@@ -11,8 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// These two keep at least ten seconds of the busiest endpoint, in a file of some 30 KB.
-constexpr size_t kMaxSegments = 1024;
+// With kMaxSegments, this keeps at least ten seconds of the busiest endpoint, in a file of some 30 KB.
 constexpr Duration kMinSegment = 10ms;
 // Long bursts are cut into about this many segments, so that the log holds several of them.
 constexpr int kSegmentsInARun = 24;
@@ -194,7 +193,6 @@ EndpointActivity Meter::sample() {
   EndpointActivity all{.sampled = now,
                        .total = total_,
                        .collectives = collectives_,
-                       .queue_budget = queue_budget_,
                        .failure = failure_,
                        .failed = failed_,
                        .has_failed_call = has_failed_call_,

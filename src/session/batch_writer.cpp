@@ -57,9 +57,8 @@ BatchWriter::~BatchWriter() {
   for (const auto& [task, mtu] : tasks_) context_.send_tasks.retire(*task);
 }
 
-BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, bool may_use_lanes,
+BatchWriter::Sent BatchWriter::send(Route route, Outbox* leader, Outbox& outbox, Bytes budget, bool may_use_lanes,
                                     const AsksForAck& asks_for_ack) {
-  SendQueue& queue = outbox.queue();
   const size_t framing = network_overhead(route.rail);
   const size_t largest = std::min(static_cast<size_t>(route.mtu.current().count()) - framing, kMaxBatchBytes);
   const size_t stride = kDataOverhead + outbox.usable(largest - kDataOverhead);
@@ -69,16 +68,20 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
   const size_t limit =
       datagrams > 0 ? datagrams * stride : std::max(allowed, next->length + kDataOverhead + framing) - framing;
   const bool uses_gso = route.mtu.uses_gso();
-  const size_t expected = std::min(limit, queue.bytes_from(*next));
-  Lanes* const lanes = uses_gso && may_use_lanes ? context_.platform.lanes : nullptr;
-  SendTask* const task =
-      lanes != nullptr && lanes->wants(Bytes(expected)) ? &begin_task(queue.digest_parts(), route.mtu) : nullptr;
+  const size_t expected = std::min(limit, outbox.queue().bytes_from(*next));
+  Lanes* const lanes = uses_gso && may_use_lanes && leader == nullptr ? context_.platform.lanes : nullptr;
+  SendTask* const task = lanes != nullptr && lanes->wants(Bytes(expected))
+                             ? &begin_task(outbox.queue().digest_parts(), route.mtu)
+                             : nullptr;
   std::byte* const out = network_.batch_buffer().data();
 
   Layout layout(stride, limit);
   size_t on_wire = 0;
   PlannedPacket own_packet;
+  if (leader != nullptr) next = leader->peek(stride - kDataOverhead);
   for (bool last = false; !last;) {
+    Outbox& source = leader != nullptr ? *std::exchange(leader, nullptr) : outbox;
+    SendQueue& queue = source.queue();
     const Fragment fragment = *next;
     totals_.sent += Bytes(fragment.length);
     if (queue.has_lost()) totals_.retransmitted += Bytes(fragment.length);
@@ -94,16 +97,16 @@ BatchWriter::Sent BatchWriter::send(Route route, Outbox& outbox, Bytes budget, b
     const size_t before = std::exchange(on_wire, layout.length() + layout.datagrams() * framing);
     const bool ack_now = last && asks_for_ack(Bytes(on_wire), next.has_value());
     PlannedPacket& packet = task != nullptr ? task->add(fragment.message, queue.pins()) : own_packet;
-    plan(packet, outbox, fragment, (last ? kind::kTimed : 0) | (ack_now ? kind::kAckNow : 0));
+    plan(packet, source, fragment, (last ? kind::kTimed : 0) | (ack_now ? kind::kAckNow : 0));
     packet.padding_from = padding_from;
     packet.start = start;
     packet.needs_digest = needs_digest;
     if (task == nullptr) packet.seal(sealer_, out);
     recovery_.on_packet_built({.fragment = fragment,
-                               .binding = outbox.binding(),
+                               .binding = source.binding(),
                                .size = static_cast<uint32_t>(on_wire - before),
                                .datagram_size = static_cast<uint32_t>(layout.last_datagram() + framing),
-                               .urgent = outbox.urgent(),
+                               .urgent = source.urgent(),
                                .segmented = uses_gso && (last ? layout.datagrams() > 1 : layout.next_start() >= stride),
                                .takes_detour = route.is_detour});
   }
@@ -134,6 +137,7 @@ void BatchWriter::plan(PlannedPacket& packet, Outbox& outbox, const Fragment& fr
   const PacketNumber number = recovery_.next_number();
   const ByteSpan message = outbox.queue().bytes_of(fragment.message);
   if (outbox.queue().is_end(fragment.message)) flags |= kind::kEnd;
+  if (outbox.is_patient()) flags |= kind::kPatient;
   const Binding binding = outbox.binding();
   packet.number = number;
   packet.payload = message.subspan(fragment.offset, fragment.length);

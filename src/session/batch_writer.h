@@ -34,8 +34,10 @@ class BatchWriter final : private SendTask::Owner {
   ~BatchWriter() override;
 
   /// Sends one batch in IP packets of the current MTU. The outbox must have a fragment ready, which is always sent, and
-  /// more follow while they fit `budget`. Call LossRecovery::on_sent() next.
-  Sent send(Route route, Outbox& outbox, Bytes budget, bool may_use_lanes, const AsksForAck& asks_for_ack);
+  /// more follow while they fit `budget`. If there is a `leader`, its next message goes first, and must leave room in
+  /// its datagram. Call LossRecovery::on_sent() next.
+  Sent send(Route route, Outbox* leader, Outbox& outbox, Bytes budget, bool may_use_lanes,
+            const AsksForAck& asks_for_ack);
   /// Gives LossRecovery the actual send times of batches that lanes have sent but not yet reported.
   void note_departures();
 

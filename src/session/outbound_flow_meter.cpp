@@ -22,6 +22,8 @@ void OutboundFlow::report_to_meter(bool reads_streams) {
   if (udp_) {
     const FlowControl& control = udp_->control();
     if (control.nic_rate() < kUnknownNicRate) activity.nic_rate = control.nic_rate();
+    activity.noise = control.status().noise;
+    activity.round_trip = control.path().min_round_trip();
     if (const std::optional<Duration> one_way = control.path().base_one_way())
       activity.clock_offset =
           ((*one_way - control.path().min_round_trip() / 2) % kClockPeriod + kClockPeriod) % kClockPeriod;

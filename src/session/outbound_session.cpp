@@ -11,6 +11,8 @@ namespace {
 // Urgent data bypasses congestion control, so no more than this may be in flight. It holds the largest small step of
 // a collective, with the headers of its packets.
 constexpr Bytes kUrgentWindow{36 << 10};
+// An urgent message of this size leaves room for more in any datagram.
+constexpr uint32_t kMaxLeader = 256;
 // A flow with fewer packets than this to send gains nothing from more paths, and opens no sockets for them.
 constexpr int kMinPacketsToProbePaths = 16;
 // Nor does one behind a policer this slow. Dead ports can pass for a faster one, and must still be replaced.
@@ -399,7 +401,11 @@ void OutboundSession::on_can_send() {
   if (Outbox* urgent = next_sender(true)) {
     rails_.explore(false);
     probe_paths_if_due(rails_.control_rail(), false);
-    send_batch(rails_.for_control(), *urgent, kUrgentWindow - recovery_.urgent_in_flight());
+    if (Outbox* bulk = follower_of(*urgent)) {
+      send_batch(rails_.for_control(), *bulk, control_.next_batch(), urgent);
+    } else {
+      send_batch(rails_.for_control(), *urgent, kUrgentWindow - recovery_.urgent_in_flight());
+    }
     probe_paths_if_silent();  // Urgent retransmissions keep postponing the tail probe, which would otherwise do this.
   } else if (Outbox* bulk = next_sender(false); bulk != nullptr && bulk_due() <= context_.clock.now()) {
     rails_.explore(true);
@@ -419,26 +425,38 @@ Outbox* OutboundSession::next_sender(bool urgent) {
   return urgent && recovery_.urgent_in_flight() >= kUrgentWindow ? nullptr : outboxes_.next_ready(urgent);
 }
 
-void OutboundSession::send_batch(PathId path, Outbox& outbox, Bytes budget) {
+// A small collective's signature and its first chunk are due together, and a batch costs far more than its bytes.
+Outbox* OutboundSession::follower_of(Outbox& urgent) {
+  Outbox* const bulk = next_sender(false);
+  if (bulk == nullptr || !bulk->is_patient() || rails_.uses_several() || bulk_due() > context_.clock.now())
+    return nullptr;
+  return urgent.queue().ends_message(*urgent.peek(kMaxLeader)) ? bulk : nullptr;
+}
+
+void OutboundSession::send_batch(PathId path, Outbox& outbox, Bytes budget, Outbox* leader) {
   const auto asks_for_ack = [&](Bytes batch, bool has_more) {
     return outbox.urgent() ? control_.asks_for_urgent_ack(batch, kUrgentWindow)
-                           : control_.asks_for_ack(batch, has_more);
+                           : control_.asks_for_ack(batch, has_more, outbox.is_patient());
   };
   const bool may_use_lanes = !outbox.urgent() && control_.may_use_lanes();
   const bool takes_detour = !outbox.urgent() && rails_.ports(path.rail).detour(path.port) > Duration{};
   MtuDiscovery& mtu = rails_.mtu(path.rail);
   const Marking marking(context_, dscp_);
-  const auto [sent, on_wire, is_in_lane] =
-      writer_.send({rails_[path.rail], mtu, path.port, takes_detour}, outbox, budget, may_use_lanes, asks_for_ack);
+  const auto [sent, on_wire, is_in_lane] = writer_.send({rails_[path.rail], mtu, path.port, takes_detour}, leader,
+                                                        outbox, budget, may_use_lanes, asks_for_ack);
   const auto traffic = outbox.urgent() ? FlowControl::Traffic::urgent : FlowControl::Traffic::bulk;
   if (!is_in_lane) mtu.on_sent();
   recovery_.on_sent(
       {sent, control_.on_sent(traffic, on_wire, sent, rails_.nic_of(path.rail)), on_wire, path.port, false, path.rail},
       is_in_lane);
-  probes_.on_sent(sent, outbox.urgent());
+  probes_.on_sent(sent, outbox.urgent() || leader != nullptr);
   rails_.on_sent(path, on_wire, sent);
   if (!outbox.urgent()) rails_.on_bulk_sent(path.rail, on_wire);
   outboxes_.rotate(outbox.urgent());
+  if (leader != nullptr) {
+    outboxes_.rotate(true);
+    leader->on_queue_changed();
+  }
   outbox.on_queue_changed();
 }
 

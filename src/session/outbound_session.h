@@ -101,10 +101,11 @@ class OutboundSession final : public FlowSession,
   void schedule_base_rtt_probe();
   void on_timer();
   Outbox* next_sender(bool urgent);
+  Outbox* follower_of(Outbox& urgent);
   Time probe_due() const;
   Time bulk_due() const;
   Time urgent_due() const;
-  void send_batch(PathId path, Outbox& outbox, Bytes budget);
+  void send_batch(PathId path, Outbox& outbox, Bytes budget, Outbox* leader = nullptr);
 
   Context& context_;
   const int dscp_;

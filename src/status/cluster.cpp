@@ -141,6 +141,8 @@ void read_flows(Job& job) {
     if (peer.recent.lost_without_queue * 3 >= peer.recent.retransmitted)
       flow.lost += count(peer.recent.lost_without_queue);
     flow.busy = std::max(flow.busy, to_seconds(peer.recent.busy));  // Shards send side by side.
+    flow.round_trip = std::max(flow.round_trip, to_seconds(peer.round_trip));
+    flow.noise = std::max(flow.noise, to_seconds(peer.noise));
     flow.is_silent |= peer.is_silent;
     flow.has_unread |= peer.has_unread;
     flow.is_delivering |= peer.is_delivering;

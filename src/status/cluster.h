@@ -33,6 +33,8 @@ struct Flow {
   double bytes = 0;
   double lost = 0;  ///< Other than behind a full queue.
   double busy = 0;
+  double round_trip = 0;
+  double noise = 0;
   bool is_silent = false;
   bool has_unread = false;
   bool is_delivering = false;

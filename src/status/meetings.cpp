@@ -1,291 +1,243 @@
 #include "status/meetings.h"
 
-#include <cmath>
 #include <map>
-
-#include "status/findings.h"
+#include <numeric>
+#include <set>
 
 namespace taketurns::status {
 namespace {
 
-constexpr double kWindow = 60;
-constexpr double kTick = 0.002;
-constexpr auto kTicks = static_cast<size_t>(kWindow / kTick);
-// A job is slowed while it sends at less than this part of its top rate.
-constexpr double kSlowed = 0.7;
-// Its top rate is the one that this part of its bytes stays below.
-constexpr double kTopQuantile = 0.9;
-constexpr int kMinOverlaps = 3;
-constexpr size_t kMinCuts = 3;
-// Jobs take turns if they lose less than this part of what equal shares would cost them at random times.
-constexpr double kTurnsCost = 0.5;
-// They also send this part of their bytes while ahead of the others. On an overloaded link, the cost alone says little.
-constexpr double kMinLeadingPart = 0.75;
+// Lost time is that of the last so many seconds, or bursts if those take longer. Evidence may be twice as old.
+constexpr double kJudged = 30;
+constexpr double kLately = 8;
+constexpr size_t kMinBursts = 3;
+constexpr double kPeriodsShown = 4;
+constexpr int kMomentsOfABurst = 32;
+// A burst takes so many round trips more than its bytes need: one to be answered, and some to open or to close a call.
+constexpr double kTripsOfABurst = 1.5;
 // Every pair of sending jobs is compared, so one user's flood of files could otherwise hold up everybody's report.
 constexpr int kMaxJobsOfAUser = 256;
+constexpr double kMaxSamples = 1500;
 
-struct Tick {
-  float busy = 0;  // The part of the tick, on the busiest rank.
-  float overlapped = 0;
-  float bytes = 0;
+struct Sample {
+  double from;
+  double to;
+  double rate;
+  double queue;  // In whole microseconds, so that rounding errors make no pattern.
 };
 
-/// As in Traffic.
-struct Rhythm {
-  double period = 0;
-  double jitter = 0;
-  double phase = 0;
-  bool is_periodic = true;
-  std::vector<double> cuts;  // The middles of its latest pauses, which part one burst from the next.
-};
-
-/// What a job sends, counted over whole periods.
-struct Volume {
-  double per_burst = 0;
-  double per_second = 0;
-};
-
-/// A job's sending on a grid of times that all jobs share. It is known from `first` up to `end`.
-struct Series {
-  double rate(size_t at) const { return ticks[at].bytes / (ticks[at].busy * kTick); }
-  bool is_slowed(size_t at) const { return rate(at) < kSlowed * top_rate; }
-  bool sends(size_t at) const { return at >= first && at < end && ticks[at].busy > 0.5; }
-
-  std::vector<Tick> ticks;
-  size_t first = 0;
-  size_t end = 0;
-  double top_rate = 0;
-  Rhythm rhythm;
-  Volume volume;
-};
-
-size_t tick_at(double time) { return static_cast<size_t>(std::clamp((time + kWindow) / kTick, 0.0, double{kTicks})); }
-
-Rhythm rhythm_of(const std::vector<Pause>& pauses) {
-  constexpr double kDeviationsBetweenQuartiles = 1.349;
-  std::vector<double> lengths(pauses.size());
-  std::ranges::transform(pauses, lengths.begin(), &Pause::length);
-  const double period = (pauses.back().end - pauses.front().end) / static_cast<double>(pauses.size() - 1);
-  Rhythm rhythm{period, (quantile(lengths, 0.75) - quantile(lengths, 0.25)) / kDeviationsBetweenQuartiles,
-                period + std::fmod(pauses.back().end, period)};
-  for (size_t index = 0; index < pauses.size(); ++index) {
-    const double middle = (pauses[index].start + pauses[index].end) / 2;
-    if (middle > -kWindow || index + kMinCuts >= pauses.size()) rhythm.cuts.push_back(middle);
-  }
-  return rhythm;
+/// Nothing at the ends of a burst, which are slow even alone.
+std::optional<Sample> sample_of(const History& job, double from, double to) {
+  const double before = from - 2 * job.round_trip, after = to + job.round_trip / 2;
+  if (after - before - job.between(before, after).busy >= (to - from) / 2) return std::nullopt;
+  const Sent sent = job.between(from, to);
+  return Sample{from, to, sent.bytes / sent.busy, std::round(sent.queue / sent.busy * 1e6)};
 }
 
-/// Each rank's file covers a time of its own.
-Volume volume_of(const Job& job, const std::vector<double>& cuts) {
-  Volume volume;
-  for (const Rank& rank : job.ranks) {
-    if (rank.sending.empty()) continue;
-    const auto first = std::ranges::lower_bound(cuts, rank.sending.front().start);
-    const auto end = std::ranges::upper_bound(cuts, rank.sampled);
-    if (end - first < 2) continue;
-    const double from = *first, to = *std::prev(end);
-    double bytes = 0;
-    for (const Span& span : rank.sending) {
-      const double middle = (span.start + span.end) / 2;
-      if (middle >= from && middle < to) bytes += span.bytes;
+/// Spearman's, which a stall of one host does not sway.
+double correlation(const std::vector<double>& one, const std::vector<double>& other) {
+  const auto ranks_of = [](std::vector<double> values) {
+    std::vector<double> sorted = values;
+    std::ranges::sort(sorted);
+    for (double& value : values) {
+      const auto below = std::ranges::lower_bound(sorted, value) - sorted.begin();
+      value = static_cast<double>(below - (sorted.end() - std::ranges::upper_bound(sorted, value)));
     }
-    volume.per_burst += bytes / static_cast<double>(end - first - 1);
-    volume.per_second += bytes / (to - from);
-  }
-  return volume;
+    return values;
+  };
+  const std::vector<double> x = ranks_of(one), y = ranks_of(other);
+  const auto dot = [](const auto& a, const auto& b) { return std::inner_product(a.begin(), a.end(), b.begin(), 0.0); };
+  return dot(x, y) / (std::sqrt(dot(x, x) * dot(y, y)) + 1);
 }
 
-// A rank that sends, waits for a straggler and sends again seems to have two bursts. The straggler has one.
-Rhythm rhythm_of(const Job& job) {
-  std::vector<double> rates;
-  for (const Rank& rank : job.ranks) {
-    double bytes = 0;
-    for (const Span& span : rank.sending) bytes += span.bytes;
-    rates.push_back(bytes > 0 ? bytes / std::max(kTick, rank.sampled - rank.sending.front().start) : 0);
-  }
-  const double top_rate = std::ranges::max(rates);
-  std::optional<Rhythm> slowest;
-  for (size_t index = 0; index < rates.size(); ++index) {
-    if (rates[index] < top_rate / 2) continue;
-    const std::vector<Pause> pauses = long_pauses(job.ranks[index]);
-    if (pauses.size() < 2) continue;
-    if (const Rhythm own = rhythm_of(pauses); !slowest || own.period > slowest->period) slowest = own;
-  }
-  return slowest.value_or(Rhythm{.period = 1, .is_periodic = false});
-}
+enum class Relation : uint8_t { unknown, meet, apart };
 
-Series series_of(const Job& job) {
-  Series series;
-  const Rank& busiest = *std::ranges::max_element(job.ranks, {}, [](const Rank& rank) { return rank.sending.size(); });
-  if (busiest.sending.empty() || busiest.sending.back().end < -kWindow) return series;
-  series.ticks.resize(kTicks);
-  series.end = tick_at(busiest.sending.back().end);
-  for (const Rank& rank : job.ranks) {
-    if (2 * rank.sending.size() > busiest.sending.size() && rank.sampled > busiest.sampled - kStaleAfter) {
-      series.first = std::max(series.first, tick_at(rank.sending.front().start));
-      series.end = std::min(series.end, tick_at(rank.sampled));
+struct Sender {
+  explicit Sender(const History& own) : history(own), length(std::max({own.grain, own.round_trip, 1e-3})) {
+    const double to = own.known_until, from = to - 2 * kJudged;
+    const auto count = static_cast<int>(std::min(own.between(from, to).busy / length, kMaxSamples));
+    for (const double time : own.moments(from, to, count)) {
+      if (const auto sample = sample_of(own, time - length / 2, time + length / 2)) samples.push_back(*sample);
     }
-    for (const Span& span : rank.sending) {
-      for (size_t at = tick_at(span.start); at <= tick_at(span.end) && at < kTicks; ++at) {
-        const double from = static_cast<double>(at) * kTick - kWindow;
-        const double common = std::min(span.end, from + kTick) - std::max(span.start, from);
-        if (common <= 0 || span.busy <= 0) continue;
-        const double part = common / (span.end - span.start);
-        Tick& tick = series.ticks[at];
-        tick.busy = std::max(tick.busy, static_cast<float>(part * span.busy / kTick));
-        tick.overlapped = std::max(tick.overlapped, static_cast<float>(part * span.overlapped / kTick));
-        tick.bytes += static_cast<float>(part * span.bytes);
-      }
+    for (const Sample& sample : samples) rate += sample.rate / static_cast<double>(samples.size());
+  }
+
+  const History& history;
+  double length;  // Of a sample. It is at least a round trip, in which a flow reacts only once.
+  std::vector<Sample> samples;
+  double rate = 0;  // Their mean.
+};
+
+/// The thresholds are from journal/status.md. `a` has the longer samples.
+Relation relate(const Sender& a, const Sender& b) {
+  constexpr double kDeviations = 5;
+  std::vector<double> a_queues, b_queues;
+  double speeds = 0;
+  for (const Sample& own : a.samples) {
+    const std::optional<Sample> other = sample_of(b.history, own.from, own.to);
+    if (!other) continue;
+    a_queues.push_back(own.queue);
+    b_queues.push_back(other->queue);
+    speeds += own.rate / a.rate * other->rate / b.rate;
+  }
+  const auto count = static_cast<double>(a_queues.size());
+  if (count < 6) return Relation::unknown;
+  // The queues of separate links can have the same trends, but not the same steps. There, `speeds` averages 1.
+  double likeness = correlation(a_queues, b_queues) / 2;
+  for (std::vector<double>* queues : {&a_queues, &b_queues}) {
+    std::adjacent_difference(queues->begin(), queues->end(), queues->begin());
+    queues->front() = 0;
+  }
+  likeness += correlation(a_queues, b_queues) / 2;
+  speeds /= count;
+  if (likeness > 0.5 && std::atanh(likeness) * std::sqrt(count - 3) > kDeviations) return Relation::meet;
+  if (speeds < 0.7 && (1 - speeds) * std::sqrt(count) > kDeviations) return Relation::meet;
+  // Behind a policer there is no queue, and jobs that always send together have no faster times to compare with.
+  const bool were_seen_apart = count < 0.9 * static_cast<double>(a.samples.size());
+  return count >= 30 && likeness < 0.3 && speeds > 0.85 && were_seen_apart ? Relation::apart : Relation::unknown;
+}
+
+double overlap_of(const std::vector<Traffic>& all, const Traffic& job, double from, double to, int count) {
+  const auto is_shared = [&](double time) {
+    return std::ranges::any_of(job.rivals, [&](size_t rival) { return all[rival].history.sends(time); });
+  };
+  return static_cast<double>(std::ranges::count_if(job.history.moments(from, to, count), is_shared)) / count;
+}
+
+/// It is what the job and its rivals get together at a good moment. They may cross other links too, so the job's own
+/// best limits it, if that has often had the link to itself.
+double path_rate_of(const std::vector<Traffic>& all, const Traffic& job, const std::vector<Sample>& samples) {
+  std::vector<double> joint_rates;
+  double best = 0;
+  size_t alone = 0;
+  for (const auto& [from, to, rate, queue] : samples) {
+    double others = 0;
+    for (const size_t rival : job.rivals) others += all[rival].history.between(from, to).bytes / (to - from);
+    best = std::max(best, rate);
+    joint_rates.push_back(rate + (job.meets_others ? others : 0));
+    alone += others > 0 ? 0 : 1;
+  }
+  if (samples.empty()) return 0;
+  return std::min(quantile(joint_rates, 2.0 / 3), alone > samples.size() / 5 ? best : HUGE_VAL);
+}
+
+void measure(const std::vector<Traffic>& all, Traffic& job, const std::vector<Sample>& samples) {
+  // Only the time that the files of its running rivals cover can be judged.
+  std::span<const double> cuts = job.history.cuts;
+  for (const size_t rival : job.rivals) {
+    const History& other = all[rival].history;
+    if (other.known_until < job.history.known_until - kStaleAfter) continue;
+    while (cuts.size() > 2 && cuts.back() > other.known_until) cuts = cuts.first(cuts.size() - 1);
+    while (cuts.size() > 2 && cuts.front() < other.known_from) cuts = cuts.subspan(1);
+  }
+  const double trips = job.history.is_periodic ? kTripsOfABurst * job.history.round_trip : 0;
+  std::vector<std::pair<double, double>> lone_rates;
+  std::vector<std::pair<Sent, bool>> shared;  // And whether each is one of the latest.
+  double bursts = 0, busy = 0, bytes = 0, lone_bytes = 0, lately = 0;
+  for (size_t end = cuts.size() - 1; end > 0; --end) {
+    const Sent burst = job.history.between(cuts[end - 1], cuts[end]);
+    const bool is_alone = overlap_of(all, job, cuts[end - 1], cuts[end], kMomentsOfABurst) < 0.1;
+    if (is_alone && burst.bytes > 0) {
+      lone_rates.emplace_back(burst.bytes / std::max(burst.busy - trips, burst.busy / 4), burst.bytes);
+      lone_bytes += burst.bytes;
     }
+    if (job.judged >= kJudged && bursts >= kMinBursts) continue;
+    const bool is_latest = job.judged < kLately || bursts < kMinBursts;
+    if (!is_alone) shared.emplace_back(burst, is_latest);
+    job.judged = cuts.back() - cuts[end - 1];
+    if (is_latest) lately = job.judged;
+    bytes += burst.bytes;
+    busy += burst.busy;
+    ++bursts;
   }
-  std::vector<std::pair<double, double>> rates;
-  for (size_t at = series.first; at < series.end; ++at) {
-    if (series.sends(at)) rates.emplace_back(series.rate(at), series.ticks[at].bytes);
+  if (bytes <= 0) return;
+  job.judged_until = cuts.back();
+  // A lone burst that follows a collision can still be slow from it, so the better ones count.
+  const bool has_lone_bursts = shared.empty() || lone_bytes > (kMinBursts - 0.5) * bytes / bursts;
+  job.path_rate =
+      std::max(has_lone_bursts ? weighted_quantile(lone_rates, 0.75) : path_rate_of(all, job, samples), bytes / busy);
+  // A job that has shown no pauses may only be in its first bursts.
+  const bool is_settled = job.history.is_periodic ? bursts >= kMinBursts : busy > std::max(kLately, 0.9 * job.judged);
+  job.knows_loss = is_settled || job.rivals.empty();
+  for (const auto& [burst, is_latest] : shared) {
+    const double lost = (burst.busy - trips - burst.bytes / job.path_rate) * (1 - burst.overlapped / burst.busy);
+    job.lost_part += lost / job.judged;
+    job.lately_lost_part += is_latest ? lost / lately : 0;
   }
-  series.top_rate = weighted_quantile(std::move(rates), kTopQuantile);
-  series.rhythm = rhythm_of(job);
-  series.volume = volume_of(job, series.rhythm.cuts);
-  return series;
+  for (double* part : {&job.lost_part, &job.lately_lost_part}) *part = job.knows_loss ? std::max(*part, 0.0) : 0;
+  job.sending_part = busy / job.judged;
+  job.period = job.judged / bursts;
+  job.burst_bytes = bytes * job.history.senders / bursts;
 }
 
-enum class Relation : uint8_t { none, meet, avoid };
-
-Relation relate(const Series& a, const Series& b) {
-  const size_t first = std::max(a.first, b.first), end = std::min(a.end, b.end);
-  double a_sends = 0, b_sends = 0, a_fast = 0, b_fast = 0, both = 0, both_fast = 0;
-  int overlaps = 0;
-  for (size_t at = first; at < end; ++at) {
-    const bool is_a_fast = a.sends(at) && !a.is_slowed(at), is_b_fast = b.sends(at) && !b.is_slowed(at);
-    a_sends += a.sends(at) ? 1 : 0;
-    b_sends += b.sends(at) ? 1 : 0;
-    a_fast += is_a_fast ? 1 : 0;
-    b_fast += is_b_fast ? 1 : 0;
-    if (!a.sends(at) || !b.sends(at)) continue;
-    ++both;
-    both_fast += is_a_fast && is_b_fast ? 1 : 0;
-    overlaps += at == first || !a.sends(at - 1) || !b.sends(at - 1) ? 1 : 0;
+/// Leaves out the jobs whose files have stopped before the others'.
+void judge(const std::vector<Traffic>& all, Meeting& meeting) {
+  const auto end_of = [&](size_t job) { return all[job].history.known_until; };
+  std::erase_if(meeting.jobs, [&](size_t job) { return all[job].period == 0; });
+  if (meeting.jobs.empty()) return;
+  const double newest = end_of(std::ranges::max(meeting.jobs, {}, end_of));
+  std::erase_if(meeting.jobs, [&](size_t job) { return end_of(job) < newest - kStaleAfter; });
+  meeting.from = meeting.to = end_of(std::ranges::min(meeting.jobs, {}, end_of));
+  for (const size_t job : meeting.jobs)
+    meeting.from = std::min(meeting.from, meeting.to - kPeriodsShown * all[job].period);
+  double senders = 0;
+  for (const size_t job : meeting.jobs) {
+    senders += all[job].history.between(meeting.from, meeting.to).busy > 0 ? 1 : 0;
+    meeting.overlap += overlap_of(all, all[job], meeting.from, meeting.to, 8 * kMomentsOfABurst);
   }
-  if (a_sends == 0 || b_sends == 0) return Relation::none;
-  // On separate links, both would be fast together about as often as chance has it.
-  const double fast_by_chance = both * (a_fast / a_sends) * (b_fast / b_sends);
-  // The ends of a burst are slow even alone, so touching there shows nothing.
-  const bool overlap_enough =
-      overlaps >= kMinOverlaps && both > 4 * overlaps && both > 0.02 * std::min(a_sends, b_sends);
-  if (overlap_enough) return both_fast < 0.3 * fast_by_chance ? Relation::meet : Relation::none;
-  const auto length = static_cast<double>(end - first);
-  const double by_chance = a_sends * b_sends / length;
-  const double bursts = length * kTick / std::max(a.rhythm.period, b.rhythm.period);
-  const bool would_have_met = bursts * (a_sends + b_sends) / length > 5;
-  return would_have_met && both < 0.25 * by_chance && both_fast <= 0.3 * fast_by_chance ? Relation::avoid
-                                                                                        : Relation::none;
-}
-
-Traffic traffic_of(const Series& own, const std::vector<const Series*>& rivals) {
-  struct Sum {
-    double busy = 0;
-    double bytes = 0;
-  } all, alone, exposed, leading;
-  // Only the time for which every running rival's sending is known can be judged.
-  size_t end = own.end;
-  for (const Series* rival : rivals) {
-    if (static_cast<double>(rival->end) + kStaleAfter / 3 / kTick > static_cast<double>(own.end))
-      end = std::min(end, rival->end);
-  }
-  for (size_t at = own.first; at < end; ++at) {
-    const Tick& tick = own.ticks[at];
-    if (tick.busy <= 0) continue;
-    const auto add = [&tick](Sum& sum, double part) {
-      sum = {sum.busy + part * tick.busy * kTick, sum.bytes + part * tick.bytes};
-    };
-    add(all, 1);
-    const auto is_ahead = [&](const Series* rival) {
-      return rival->ticks[at].bytes * own.top_rate >= tick.bytes * rival->top_rate;
-    };
-    if (std::ranges::none_of(rivals, is_ahead)) add(leading, 1);
-    const bool is_shared = std::ranges::any_of(rivals, [at](const Series* rival) { return rival->ticks[at].busy > 0; });
-    is_shared ? add(exposed, 1 - tick.overlapped / tick.busy) : add(alone, 1);
-  }
-  if (all.bytes <= 0) return {};
-  // The ticks hold no whole number of periods, so this is the time in which the job sends their bytes on average.
-  const bool has_volume = own.volume.per_second > 0;
-  const double window =
-      has_volume ? std::max(all.bytes / own.volume.per_second, all.busy) : static_cast<double>(end - own.first) * kTick;
-  const double rate =
-      std::max(alone.bytes > 0.05 * all.bytes ? alone.bytes / alone.busy : own.top_rate, all.bytes / all.busy);
-  return {.period = own.rhythm.period,
-          .is_periodic = own.rhythm.is_periodic,
-          .jitter = own.rhythm.jitter,
-          .phase = own.rhythm.phase,
-          .burst_bytes = has_volume ? own.volume.per_burst : all.bytes * own.rhythm.period / window,
-          .sending_part = all.busy / window,
-          .shared_part = (all.busy - alone.busy) / window,
-          .lost_part = std::max(exposed.busy - exposed.bytes / rate, 0.0) / window,
-          .leading_part = leading.bytes / all.bytes,
-          .rate_alone = rate};
-}
-
-std::vector<std::vector<size_t>> sets_of(Partition& partition, size_t size) {
-  std::map<size_t, std::vector<size_t>> by_root;
-  for (size_t item = 0; item < size; ++item) by_root[partition.root(item)].push_back(item);
-  std::vector<std::vector<size_t>> sets;
-  for (auto& [root, items] : by_root) {
-    if (items.size() > 1) sets.push_back(std::move(items));
-  }
-  return sets;
+  meeting.overlap /= std::max(senders, 1.0);
 }
 
 }  // namespace
 
 Sharing find_meetings(const std::vector<Job>& jobs) {
-  std::vector<Series> series(jobs.size());
-  std::vector<size_t> sending;
+  Sharing sharing{.traffic = std::vector<Traffic>(jobs.size())};
+  std::vector<Traffic>& all = sharing.traffic;
+  std::map<size_t, Sender> senders;
   std::map<uint32_t, int> counts;  // By user.
   for (size_t job = 0; job < jobs.size(); ++job) {
     int& count = counts[jobs[job].user()];
-    if (count < kMaxJobsOfAUser) series[job] = series_of(jobs[job]);
-    if (series[job].ticks.empty()) continue;
-    sending.push_back(job);
-    ++count;
+    if (count < kMaxJobsOfAUser) all[job].history = History(jobs[job]);
+    if (!all[job].history.cuts.empty()) count += senders.try_emplace(job, all[job].history).second ? 1 : 0;
   }
-  std::vector<std::vector<const Series*>> rivals(jobs.size());
-  std::vector<std::pair<size_t, size_t>> avoiding;
-  Partition meeting(jobs.size());
-  for (const size_t a : sending) {
-    for (const size_t b : sending) {
+  Partition links(jobs.size());
+  std::set<std::pair<size_t, size_t>> apart;
+  for (const auto& [a, one] : senders) {
+    for (const auto& [b, other] : senders) {
       if (b == a) break;
-      const Relation relation = relate(series[a], series[b]);
-      if (relation == Relation::avoid) avoiding.emplace_back(a, b);
+      const Relation relation = one.length > other.length ? relate(one, other) : relate(other, one);
+      if (relation == Relation::apart) apart.insert({{a, b}, {b, a}});
       if (relation != Relation::meet) continue;
-      meeting.join(a, b);
-      rivals[a].push_back(&series[b]);
-      rivals[b].push_back(&series[a]);
+      links.join(a, b);
+      all[a].meets_others = all[b].meets_others = true;
     }
   }
-  Sharing sharing;
-  for (size_t job = 0; job < jobs.size(); ++job) sharing.traffic.push_back(traffic_of(series[job], rivals[job]));
-  const auto load_of = [&](size_t job) {
-    const Traffic& own = sharing.traffic[job];
-    return (own.sending_part - own.lost_part) / (1 - own.lost_part);
-  };
-  const auto demand = [&](size_t job) { return sharing.traffic[job].sending_part - sharing.traffic[job].lost_part; };
-  for (std::vector<size_t>& set : sets_of(meeting, jobs.size())) {
-    double lost = 0, by_chance = 0, leading = 0;
-    for (const size_t job : set) {
-      leading += sharing.traffic[job].leading_part / static_cast<double>(set.size());
-      // No order avoids the time that an overloaded link costs.
-      double load = load_of(job);
-      for (const Series* rival : rivals[job]) load += load_of(rival - series.data());
-      lost += sharing.traffic[job].lost_part - (1 - 1 / std::max(load, 1.0));
-      for (const Series* rival : rivals[job]) by_chance += demand(job) * demand(rival - series.data());
+  std::map<size_t, std::vector<size_t>> by_link;
+  for (const auto& [job, sender] : senders) by_link[links.root(job)].push_back(job);
+  // Sets of jobs that nothing shows to be apart may be one.
+  std::vector<Meeting> meetings;
+  for (const auto& [link, set] : by_link) {
+    const auto open = std::ranges::find_if(meetings, [&, &set = set](const Meeting& meeting) {
+      const auto are_apart = [&](size_t a, size_t b) { return apart.contains({a, b}); };
+      return std::ranges::find_first_of(meeting.jobs, set, are_apart) == meeting.jobs.end();
+    });
+    Meeting& meeting = open != meetings.end() ? *open : meetings.emplace_back();
+    meeting.is_certain = meeting.jobs.empty();
+    meeting.jobs.insert(meeting.jobs.end(), set.begin(), set.end());
+  }
+  for (Meeting& meeting : meetings) {
+    std::ranges::sort(meeting.jobs);
+    for (const size_t job : meeting.jobs) {
+      std::ranges::copy_if(meeting.jobs, std::back_inserter(all[job].rivals), [&](size_t other) {
+        return other != job && !apart.contains({job, other});
+      });
+      measure(all, all[job], senders.at(job).samples);
     }
-    sharing.meetings.push_back({std::move(set), lost < kTurnsCost * by_chance && leading >= kMinLeadingPart});
+    judge(all, meeting);
+    if (meeting.jobs.size() > 1) sharing.meetings.push_back(meeting);
+    if (meeting.jobs.size() == 1) sharing.others.jobs.push_back(meeting.jobs.front());
   }
-  Partition apart(jobs.size());
-  for (const auto& [a, b] : avoiding) {
-    if (rivals[a].empty() && rivals[b].empty()) apart.join(a, b);
-  }
-  for (std::vector<size_t>& set : sets_of(apart, jobs.size()))
-    sharing.meetings.push_back({std::move(set), true, false});
+  judge(all, sharing.others);
   return sharing;
 }
 

@@ -1,36 +1,43 @@
 #pragma once
 
-#include "status/cluster.h"
+#include "status/history.h"
 
 namespace taketurns::status {
 
-/// A job's recent use of the network, over all its ranks. Parts are of the time for which it was observed.
+/// A job's use of the network in its latest bursts. Parts are of the time that those span.
 struct Traffic {
-  double period = 0;         ///< The mean time from one burst to the next. Zero if it has sent nothing.
-  bool is_periodic = false;  ///< Otherwise it has shown no pauses, and its traffic is counted in periods of a second.
-  double jitter = 0;         ///< The standard deviation of its computing time.
-  double phase = 0;          ///< The time from now to its next burst, if it keeps its period.
-  double burst_bytes = 0;
+  History history;
+  std::vector<size_t> rivals;  ///< The jobs with which it shares a link, or may.
+  bool meets_others = false;   ///< It surely does.
+  double judged = 0;           ///< That time, and when it ends.
+  double judged_until = 0;
+  double period = 0;       ///< The mean time from one burst to the next. Zero if it has sent nothing.
+  double burst_bytes = 0;  ///< Of all its ranks.
   double sending_part = 0;
-  double shared_part = 0;   ///< It sent while a job that it meets did.
-  double lost_part = 0;     ///< It would not have needed this time without those jobs.
-  double leading_part = 0;  ///< Of its bytes, those that it sent while none of those jobs was nearer its top rate.
-  double rate_alone = 0;    ///< In bytes a second.
+  double lost_part = 0;         ///< It would not have needed this time without its rivals.
+  double lately_lost_part = 0;  ///< The same in the last few seconds.
+  bool knows_loss = false;      ///< Otherwise it has sent too little, and those two are zero.
+  double path_rate = 0;         ///< What each sender would get without them, in bytes a second.
 };
 
+/// Some jobs, and their last few periods, which are both drawn and judged.
 struct Meeting {
+  bool takes_turns() const { return overlap < 1.0 / 3; }
+
   std::vector<size_t> jobs;
-  bool takes_turns = false;
-  /// False for jobs that never send together, and so show nothing of whether they share a link.
-  bool is_certain = true;
+  bool is_certain = false;  ///< Otherwise the files do not show whether the jobs share a link.
+  double from = 0;
+  double to = 0;
+  double overlap = 0;  ///< The part of a job's sending in which a rival sent too, on average.
 };
 
 struct Sharing {
   std::vector<Traffic> traffic;  ///< By job.
   std::vector<Meeting> meetings;
+  Meeting others;  ///< The jobs that send, and meet no other.
 };
 
-/// Two jobs meet if one of them slows down nearly whenever both send.
+/// Two jobs meet if their queues rise and fall together, or if they are slow whenever both send.
 Sharing find_meetings(const std::vector<Job>& jobs);
 
 }  // namespace taketurns::status

@@ -47,57 +47,51 @@ std::string describe_job(const Report& report, size_t index, bool shows_user) {
     const bool is_upper_bound = traffic.lost_part > 0 && (job.ranks.front().groups.empty() || job.has_both_backends());
     const std::string bursts = fmt::format("{} every {}, ", to_string(Bytes(1) * std::min(traffic.burst_bytes, 1e18)),
                                            time_text(traffic.period));
-    text += fmt::format("  It sends {}for {:.0f}% of its time, and loses {}{:.1f}% of its time to other jobs.\n",
-                        traffic.is_periodic ? bursts : "", 100 * traffic.sending_part, is_upper_bound ? "at most " : "",
-                        100 * traffic.lost_part);
+    std::string loss = fmt::format("loses {}{:.1f}% of its time to other jobs", is_upper_bound ? "at most " : "",
+                                   100 * traffic.lately_lost_part);
+    if (std::abs(traffic.lately_lost_part - traffic.lost_part) > 0.03)
+      loss += fmt::format(". Over the last {} that was {:.1f}%", time_text(traffic.judged), 100 * traffic.lost_part);
+    text += fmt::format("  It sends {}for {:.0f}% of its time, and {}.\n", traffic.history.is_periodic ? bursts : "",
+                        100 * traffic.sending_part,
+                        traffic.knows_loss ? loss : "has sent too little to show what it loses");
   }
   return text;
 }
 
-std::string draw(const Report& report, const std::vector<size_t>& jobs, const TimelineStyle& style) {
-  constexpr double kPeriodsShown = 4;
+std::string describe(const Report& report, const Meeting& meeting, std::string_view verdict,
+                     const TimelineStyle& style) {
+  std::vector<std::string> names;
   std::vector<TimelineRow> rows;
-  double newest = -HUGE_VAL, period = 0;
-  for (const size_t job : jobs) newest = std::max(newest, report.jobs[job].written());
-  double to = newest;
-  for (const size_t index : jobs) {
-    const Job& job = report.jobs[index];
-    period = std::max(period, report.sharing.traffic[index].period);
-    for (const Rank& rank : job.ranks) {
-      if (rank.sampled > newest - kStaleAfter) to = std::min(to, rank.sampled);
-    }
-    const auto is_sending = [&job](double time) {
-      return std::ranges::any_of(job.ranks, [time](const Rank& rank) {
-        const auto next = std::ranges::upper_bound(rank.sending, time, {}, &Span::start);
-        return next != rank.sending.begin() && time < std::prev(next)->end;
-      });
-    };
-    rows.push_back({fmt::format("{:.24}", job.name), is_sending, report.sharing.traffic[index].shared_part > 0});
-    for (const Rank& rank : job.ranks) {
-      for (const Span& span : rank.sending) rows.back().moments.push_back((span.start + span.end) / 2);
-    }
+  for (const size_t job : meeting.jobs) {
+    const Traffic& own = report.sharing.traffic[job];
+    rows.push_back({fmt::format("{:.24}", names.emplace_back(report.jobs[job].name)),
+                    [&own](double time) { return own.history.sends(time); },
+                    [&](size_t row) { return std::ranges::binary_search(own.rivals, meeting.jobs[row]); },
+                    own.history.moments(meeting.from, meeting.to, 10 * static_cast<int>(style.columns))});
   }
-  return draw_timeline(rows, to - kPeriodsShown * period, to, style);
+  return fmt::format("\n{} {}.\n{}", in_words(names), verdict, draw_timeline(rows, meeting.from, meeting.to, style));
 }
 
 std::string describe_meetings(const Report& report, const TimelineStyle& style) {
   std::string text;
-  std::vector<size_t> others;
-  for (size_t job = 0; job < report.jobs.size(); ++job) {
-    if (report.sharing.traffic[job].period > 0) others.push_back(job);
-  }
-  const auto add = [&](const std::vector<size_t>& jobs, std::string_view verdict) {
-    std::vector<std::string> names(jobs.size());
-    std::ranges::transform(jobs, names.begin(), [&](size_t job) { return report.jobs[job].name; });
-    text += fmt::format("\n{} {}.\n{}", in_words(names), verdict, draw(report, jobs, style));
-  };
   for (const Meeting& meeting : report.sharing.meetings) {
-    add(meeting.jobs, !meeting.is_certain   ? "send at different times. If they share a link, they take turns"
-                      : meeting.takes_turns ? "meet on the network, and take turns"
-                                            : "meet on the network, and their bursts collide");
-    for (const size_t job : meeting.jobs) std::erase(others, job);
+    const std::string verdict = fmt::format(
+        "{} {}: {:.0f}% of their sending overlaps",
+        meeting.is_certain ? "meet on the network, and" : "may share a link, which the files do not show. If they do,",
+        !meeting.takes_turns() ? "their bursts collide"
+        : meeting.is_certain   ? "take turns"
+                               : "they take turns",
+        100 * meeting.overlap);
+    text += describe(report, meeting, verdict, style);
   }
-  if (!others.empty()) add(others, others.size() == 1 ? "meets no other job" : "meet no other job");
+  if (const Meeting& others = report.sharing.others; !others.jobs.empty()) {
+    // A process that was idle when it wrote its first file writes the next one late.
+    const bool is_early = std::ranges::any_of(report.jobs, [](const Job& job) {
+      return job.is_running() && job.ranks.front().started > -kStaleAfter && job.ranks.front().sending.empty();
+    });
+    const char* const verdict = others.jobs.size() == 1 ? "meets no other job" : "meet no other job";
+    text += describe(report, others, is_early ? "may meet a job whose files show nothing yet" : verdict, style);
+  }
   return text.empty() ? "" : fmt::format("{}  {}\n", text, style.legend());
 }
 
@@ -113,7 +107,7 @@ Report analyze(std::span<const Snapshot> snapshots, Duration now) {
     if (stall.hang) findings.push_back(*stall.hang);
     if (stall.hang || !job.is_running()) continue;
     findings = find_stragglers(job);
-    std::ranges::move(find_bad_nics(job, report.sharing.traffic[index].shared_part > 0), std::back_inserter(findings));
+    std::ranges::move(find_bad_nics(job, report.sharing.traffic[index].meets_others), std::back_inserter(findings));
   }
   return report;
 }
@@ -164,16 +158,22 @@ std::string to_json(const Report& report) {
                            {"processes", job.ranks.size()},
                            {"waiting_for", list(stall.awaited, stall.hang ? stall.hang->absent : nullptr)},
                            {"findings", findings},
-                           {"period_seconds", traffic.is_periodic ? traffic.period : 0},
-                           {"burst_bytes", traffic.is_periodic ? std::round(traffic.burst_bytes) : 0},
+                           {"period_seconds", traffic.history.is_periodic ? traffic.period : 0},
+                           {"burst_bytes", traffic.history.is_periodic ? std::round(traffic.burst_bytes) : 0},
                            {"sending_fraction", traffic.sending_part},
-                           {"lost_fraction", traffic.lost_part}});
+                           {"lost_fraction", traffic.lost_part},
+                           {"lately_lost_fraction", traffic.lately_lost_part},
+                           {"lost_is_known", traffic.knows_loss},
+                           {"judged_from", traffic.judged_until - traffic.judged},
+                           {"judged_until", traffic.judged_until}});
   }
   for (const Meeting& meeting : report.sharing.meetings) {
     Json names;
     for (const size_t job : meeting.jobs) names.push_back(report.jobs[job].name);
-    all["meetings"].push_back(
-        {{"jobs", names}, {"take_turns", meeting.takes_turns}, {"is_certain", meeting.is_certain}});
+    all["meetings"].push_back({{"jobs", names},
+                               {"take_turns", meeting.takes_turns()},
+                               {"is_certain", meeting.is_certain},
+                               {"overlap_fraction", meeting.overlap}});
   }
   return all.dump(2, ' ', true, Json::error_handler_t::replace) + '\n';
 }

@@ -55,13 +55,11 @@ std::string draw_timeline(const std::vector<TimelineRow>& rows, double from, dou
   size_t margin = 0;
   for (const TimelineRow& row : rows) margin = std::max(margin, row.name.size() + 3);
   const size_t cells = std::max(style.columns, margin + 20) - margin;
-  std::vector<std::vector<bool>> is_sending(rows.size(), std::vector<bool>(cells));
-  std::vector<size_t> senders(cells);
+  std::vector<std::vector<size_t>> senders(cells);
   for (size_t cell = 0; cell < cells; ++cell) {
     const double middle = from + (to - from) * (static_cast<double>(cell) + 0.5) / static_cast<double>(cells);
     for (size_t row = 0; row < rows.size(); ++row) {
-      is_sending[row][cell] = rows[row].is_sending(middle);
-      senders[cell] += is_sending[row][cell] ? 1 : 0;
+      if (rows[row].is_sending(middle)) senders[cell].push_back(row);
     }
   }
   std::string text;
@@ -73,8 +71,9 @@ std::string draw_timeline(const std::vector<TimelineRow>& rows, double from, dou
       if (place >= 0 && place < static_cast<double>(cells)) least[static_cast<size_t>(place)] = Mark::alone;
     }
     for (size_t cell = 0; cell < cells; ++cell) {
-      const Mark sending = senders[cell] > 1 && rows[row].shares_link ? Mark::overlapping : Mark::alone;
-      text += draw(is_sending[row][cell] ? sending : least[cell], style);
+      const auto is_rival = [&](size_t other) { return other != row && rows[row].competes_with(other); };
+      const Mark sending = std::ranges::any_of(senders[cell], is_rival) ? Mark::overlapping : Mark::alone;
+      text += draw(std::ranges::binary_search(senders[cell], row) ? sending : least[cell], style);
     }
     text += '\n';
   }

@@ -20,7 +20,8 @@ struct TimelineStyle {
 struct TimelineRow {
   std::string name;
   std::function<bool(double seconds)> is_sending;
-  bool shares_link = true;  ///< With the other rows.
+  /// Whether it shares a link with the row of that index.
+  std::function<bool(size_t row)> competes_with = [](size_t) { return true; };
   /// Times at which it sent. Their cells are marked, however short the burst.
   std::vector<double> moments;
 };

@@ -71,7 +71,7 @@ void Inbox::confirm_position() {
 void Inbox::post(std::span<std::byte> buffer) {
   throw_if_failed();
   if (reassembly_.handed_over().ended) return;
-  reassembly_.post(buffer);
+  reassembly_.post(buffer, &context_.spare_buffers);
   while (!caller_continues_posts_ && reassembly_.continue_post()) {
   }
   // The new credit is sent at once only if the old credit may not cover this buffer's message. The estimate assumes
@@ -125,7 +125,7 @@ void Inbox::commit(const Cursor& end) {
                      !sender_awaits_commits_;
   committed_ = committing_;
   if (!end.ended) acknowledged_ = end;  // An ephemeral commit is final, since no later incarnation can resume.
-  owe_status(small ? kMaxAckDelay : Duration{});
+  owe_status(small || (sender_is_patient_ && !end.ended) ? kMaxAckDelay : Duration{});
   notify();
 }
 
@@ -212,6 +212,7 @@ void Inbox::report_disk_wait(Duration time) {
 void Inbox::on_fragment(uint64_t message, const DataHeader& header, ByteSpan bytes) {
   if (state_ == StreamState::failed) return;
   last_arrival_ = context_.clock.awake();
+  sender_is_patient_ = (header.packet.kind & kind::kPatient) != 0;
   try {
     if (obstacle() == Waiting::For::nothing) note_progress();
     reassembly_.add(message, header, bytes);

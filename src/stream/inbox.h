@@ -31,7 +31,9 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
     return reassembly_.has_message() && (!durability_ || durability_->lease.holds());
   }
   void commit(const Cursor& end) override;
-  void hurry_commits() override { owe_status({}); }
+  void hurry_commits() override {
+    if (status_owed_) owe_status({});
+  }
   bool is_asleep() const override { return may_sleep(); }
   Cursor committed() const override { return committed_; }
   void confirm_position() override;
@@ -105,6 +107,7 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   Cursor acknowledged_;
   const bool prompt_commits_;
   bool sender_awaits_commits_ = false;
+  bool sender_is_patient_ = false;
   bool sender_seeks_ = false;  // Such a sender repeats no message that this end has.
   uint64_t& ephemeral_epoch_;
   bool is_position_confirmed_;

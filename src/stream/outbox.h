@@ -26,6 +26,7 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   void set_blocked(bool blocked) override { waits_.set_blocked(blocked); }
   void send(Payload message) override { enqueue(std::move(message), false); }
   void set_split(FlowSplit split) override;
+  void set_patient(bool is_patient) override { is_patient_ = is_patient; }
   void finish() override;
   bool relocate(const Relocation& relocation) override { return queue_.relocate(relocation), false; }
   Cursor queued() const override;
@@ -46,6 +47,7 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   bool give_up_mutual_wait();
 
   bool urgent() const { return urgent_; }
+  bool is_patient() const { return is_patient_; }
   bool is_durable() const { return durability_ != nullptr; }
   /// Whether every other receiver than the one that it has met would refuse it.
   bool is_tied_to_its_receiver() const { return !durability_ && fence_.credentials().epoch != 0; }
@@ -196,6 +198,7 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
 
   StreamFlow& flow_;
   const bool urgent_;
+  bool is_patient_ = false;
   bool sends_lines_ = false;
   const bool awaits_confirmation_;
   SendQueue queue_;

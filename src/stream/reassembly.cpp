@@ -45,7 +45,8 @@ Bytes Reassembly::arrived() const {
   return Bytes(static_cast<int64_t>(bytes));
 }
 
-void Reassembly::post(std::span<std::byte> buffer) {
+void Reassembly::post(std::span<std::byte> buffer, SpareBuffers* spares) {
+  spares_ = spares;
   posted_.push_back(buffer);
   posted_in_a_row_ += buffer.size();
   outgrows_cache_ = (outgrows_cache_ && posted_.size() > 1) || posted_in_a_row_ >= kLargerThanCache;
@@ -66,7 +67,7 @@ bool Reassembly::continue_post() {
   if (copy_slice(partial, buffer.data())) return true;
   pins_.wait_for(handed_over_.messages + index, handed_over_.messages + index + 1);
   move_arrived(partial, buffer.data());
-  partial.storage.reset();
+  drop_storage(partial);
   return false;
 }
 
@@ -107,6 +108,11 @@ void Reassembly::move_to_storage(size_t index) {
   move_arrived(partial, next_storage_of(index));
   partial.storage = std::move(partial.next_storage);
   partial.was_withdrawn = true;
+}
+
+void Reassembly::drop_storage(Partial& partial) {
+  if (std::exchange(partial.is_spare, false)) spares_->give_back(std::move(partial.storage));
+  partial.storage.reset();
 }
 
 void Reassembly::move_arrived(Partial& partial, std::byte* to) {
@@ -219,7 +225,8 @@ void Reassembly::start(Partial& partial, size_t index, const DataHeader& header)
     const size_t promised = handed_over_.messages + index < withdrawn_below_ ? largest_withdrawn_ : 0;
     require_room(length, std::max(static_cast<size_t>(max_message_.count()), promised));
     try {
-      partial.storage = std::make_shared_for_overwrite<std::byte[]>(length);
+      partial.is_spare = spares_ != nullptr && !places_lines_ && SpareBuffers::suit(length);
+      partial.storage = partial.is_spare ? spares_->take() : std::make_shared_for_overwrite<std::byte[]>(length);
     } catch (const std::bad_alloc&) {
       throw Error(ErrorCode::message_too_large, fmt::format("there is no memory for a message of {} bytes", length));
     }
@@ -259,7 +266,7 @@ Message Reassembly::take() {
       partial.storage = std::move(partial.last_line);
     } else if (!places_lines_ && partial.storage) {  // It was whole before the buffer was posted.
       move_arrived(partial, buffer.data());
-      partial.storage.reset();
+      drop_storage(partial);
     }
   }
   handed_over_ = partial.end;

@@ -3,6 +3,7 @@
 #include "base/range_set.h"
 #include "base/relocation.h"
 #include "base/ring.h"
+#include "base/spare_buffers.h"
 #include "context/pins.h"
 #include "durable/digest_parts.h"
 #include "wire/frames.h"
@@ -49,7 +50,8 @@ class Reassembly {
   Pins& pins() { return pins_; }
   DigestParts& digest_parts() { return parts_; }
 
-  void post(std::span<std::byte> buffer);
+  /// Early messages borrow from `spares` from now on, which must outlast this.
+  void post(std::span<std::byte> buffer, SpareBuffers* spares = nullptr);
   /// Requires has_message(). Throws Error(message_too_large).
   Message take();
   /// These drop everything after handed_over(), and after whole().
@@ -74,6 +76,7 @@ class Reassembly {
     bool is_end = false;
     std::span<std::byte> buffer;
     std::shared_ptr<std::byte[]> storage;  // This is null if `buffer` was posted by the application.
+    bool is_spare = false;                 // The storage is one of `spares_`.
     uint64_t prefix = 0;                   // All the bytes below this offset have arrived.
     RangeSet beyond;                       // These ranges above the prefix have arrived too.
     RangeSet reserved;
@@ -90,6 +93,7 @@ class Reassembly {
   void start(Partial& partial, size_t index, const DataHeader& header);
   /// Returns false, having copied nothing, if at most a slice of the prefix is left.
   static bool copy_slice(Partial& partial, std::byte* to);
+  void drop_storage(Partial& partial);
   static void move_arrived(Partial& partial, std::byte* to);
   bool is_in_posted_buffer(size_t index) const { return partials_[index].started && !partials_[index].storage; }
   std::byte* next_storage_of(size_t index);
@@ -100,6 +104,7 @@ class Reassembly {
 
   Ring<Partial> partials_;  // Index 0 of this and of `posted_` is the message at `handed_over_`.
   Ring<std::span<std::byte>> posted_;
+  SpareBuffers* spares_ = nullptr;
   size_t posted_in_a_row_ = 0;   // Bytes posted since a message was last taken.
   bool outgrows_cache_ = false;  // So much was posted at once that the application cannot read it from the cache.
   bool places_lines_ = false;

@@ -51,6 +51,8 @@ void each_field(Is<PeerActivity> auto& peer, const auto& field) {
   field("rank", peer.rank);
   field("recent", peer.recent);
   field("nic_rate", peer.nic_rate);
+  field("round_trip", peer.round_trip);
+  field("noise", peer.noise);
   field("clock_offset", peer.clock_offset);
   field("is_silent", peer.is_silent);
   field("has_unread", peer.has_unread);
@@ -104,7 +106,6 @@ void each_field(Is<EndpointActivity> auto& endpoint, const auto& field) {
   field("bursts", endpoint.bursts);
   field("collectives", endpoint.collectives);
   field("timer_lateness", endpoint.timer_lateness);
-  field("queue_budget", endpoint.queue_budget);
   field("nics_down", endpoint.nics_down);
   field("expects_data", endpoint.expects_data);
   field("failure", endpoint.failure);

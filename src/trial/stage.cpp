@@ -54,7 +54,7 @@ Stage::Stage(Team& team, TcpLinks& tcp, const Contender& contender, int jobs) : 
   std::vector<TcpLink> links = tcp.connect(jobs * contender.connections, contender.congestion);
   for (auto next = std::make_move_iterator(links.begin()); next.base() != links.end(); next += contender.connections) {
     std::vector<TcpLink> own(next, next + contender.connections);
-    transports_.push_back(std::make_unique<TcpRing>(std::move(own), team.rank(), team.size()));
+    transports_.push_back(std::make_unique<TcpRing>(std::move(own), team.rank(), team.names()));
   }
 }
 
@@ -105,6 +105,9 @@ void Stage::run_jobs(const std::function<void(size_t, const std::stop_token&)>& 
         if (std::chrono::steady_clock::now() > deadline) throw Error(ErrorCode::deadline, "a sum has stalled");
       });
     }
+  } catch (const Error& error) {
+    stop.request_stop();
+    throw team_.fail(error);  // The connections stay open until the others know the cause.
   } catch (...) {
     stop.request_stop();
     throw;

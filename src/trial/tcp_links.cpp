@@ -59,6 +59,9 @@ Descriptor TcpLinks::dial(const std::string& congestion) const {
                 fmt::format("the congestion control \"{}\" is not in net.ipv4.tcp_{}_congestion_control", congestion,
                             errno == EPERM ? "allowed" : "available"));
   }
+  // The team notices a silent host sooner, so this fails only a connection that is cut while UDP passes.
+  const int patience = 2 * team_.options().silence / std::chrono::milliseconds(1);
+  checked(setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience, sizeof patience), "TCP_USER_TIMEOUT");
   const SocketAddress to(next_, SocketAddress(local_).family());
   if (::connect(socket.get(), to.get(), to.length) != 0 && errno != EINPROGRESS)
     throw errno_error("cannot connect by TCP to " + to_string(next_));

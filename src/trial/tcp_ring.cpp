@@ -1,5 +1,6 @@
 #include "trial/tcp_ring.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -8,6 +9,7 @@
 #include <future>
 
 #include "os/background_thread.h"
+#include "trial/waiting.h"
 
 namespace taketurns::trial {
 namespace {
@@ -17,10 +19,12 @@ constexpr size_t kNumberSize = sizeof(uint32_t);
 constexpr size_t kArrivalNumbers = 64 << 10;
 
 /// Turns the result of send or recv into a count.
-size_t bytes_moved(ssize_t result, const char* failure) {
+size_t bytes_moved(ssize_t result, const std::string& failure) {
   if (result > 0) return result;
   if (result < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
-  throw errno_error(failure, ErrorCode::aborted, result == 0 ? ECONNRESET : errno);
+  const int cause = result == 0 ? ECONNRESET : errno;
+  throw errno_error(failure, cause == ECONNRESET || cause == EPIPE ? ErrorCode::aborted : ErrorCode::peer_silent,
+                    cause);
 }
 
 void add_numbers(const uint32_t* __restrict from, uint32_t* __restrict to, size_t count) {
@@ -29,11 +33,14 @@ void add_numbers(const uint32_t* __restrict from, uint32_t* __restrict to, size_
 
 }  // namespace
 
-TcpRing::TcpRing(std::vector<TcpLink> links, int rank, int hosts)
+TcpRing::TcpRing(std::vector<TcpLink> links, int rank, const std::vector<std::string>& hosts)
     : links_(std::move(links)),
       arrivals_(links_.size(), std::vector<uint32_t>(kArrivalNumbers)),
       rank_(rank),
-      hosts_(hosts) {}
+      hosts_(hosts.size()),
+      cannot_send_(fmt::format("TCP to {} has been cut, perhaps by a firewall", hosts[(rank_ + 1) % hosts_])),
+      cannot_receive_(
+          fmt::format("TCP from {} has been cut, perhaps by a firewall", hosts[(rank_ + hosts_ - 1) % hosts_])) {}
 
 void TcpRing::all_reduce(std::span<uint32_t> numbers) {
   const auto reduce = [&](size_t link) {
@@ -41,8 +48,7 @@ void TcpRing::all_reduce(std::span<uint32_t> numbers) {
     try {
       reduce_part(link, numbers.subspan(start_of(link), start_of(link + 1) - start_of(link)));
     } catch (const Error&) {
-      abort();
-      throw;
+      if (!is_aborted_.exchange(true)) throw;  // The other links only stop, so that the cause is what gets out.
     }
   };
   std::vector<std::future<void>> others;
@@ -59,13 +65,7 @@ void TcpRing::all_reduce(std::span<uint32_t> numbers) {
   }
   reduce(0);
   for (std::future<void>& other : others) other.get();
-}
-
-void TcpRing::abort() {
-  for (const TcpLink& link : links_) {
-    shutdown(link.from_previous.get(), SHUT_RDWR);
-    shutdown(link.to_next.get(), SHUT_RDWR);
-  }
+  if (is_aborted_) throw interruption();
 }
 
 // A host sends its own block, and then each block that it receives but the last. It adds the first half of those to
@@ -84,26 +84,28 @@ void TcpRing::reduce_part(size_t link, std::span<uint32_t> numbers) {
   size_t sent = 0;
   size_t received = 0;
   size_t ready = 0;  // What has been received, less any part of a number that is still to be added.
-  while (sent < total || received < total) {
+  while ((sent < total || received < total) && !is_aborted_) {
     const size_t before = sent + received;
     const size_t sendable = std::min({ready + block - sent, total - sent, block - sent % block});
-    if (sendable > 0)
-      sent += bytes_moved(send(out, &bytes[place_of(sent)], sendable, MSG_NOSIGNAL), "cannot send by TCP");
+    if (sendable > 0) sent += bytes_moved(send(out, &bytes[place_of(sent)], sendable, MSG_NOSIGNAL), cannot_send_);
     if (received < total) {
       const bool adds = received < total / 2;
       const size_t place = place_of(ready + block);
       const std::span<std::byte> room =
           adds ? std::as_writable_bytes(std::span(arrivals)).subspan(received - ready) : bytes.subspan(place);
-      received += bytes_moved(recv(in, room.data(), std::min(room.size(), block - received % block), 0),
-                              "cannot receive by TCP");
+      received +=
+          bytes_moved(recv(in, room.data(), std::min(room.size(), block - received % block), 0), cannot_receive_);
       const size_t whole = adds ? (received - ready) / kNumberSize : 0;
       add_numbers(arrivals.data(), &numbers[place / kNumberSize], whole);
       ready = adds ? ready + whole * kNumberSize : received;
       if (ready < received) arrivals.front() = arrivals[whole];
     }
     if (sent + received > before) continue;
-    std::array<pollfd, 2> ends{{{sendable > 0 ? out : -1, POLLOUT, 0}, {received < total ? in : -1, POLLIN, 0}}};
-    poll(ends.data(), ends.size(), -1);
+    // What has been sent may never arrive, so that socket's errors count also while there is nothing to send yet.
+    const auto awaited = static_cast<int16_t>(sendable > 0 ? POLLOUT : 0);
+    std::array<pollfd, 2> ends{{{sent < total ? out : -1, awaited, 0}, {received < total ? in : -1, POLLIN, 0}}};
+    poll(ends.data(), ends.size(), kWatchInterval / std::chrono::milliseconds(1));
+    if ((ends[0].revents & POLLERR) != 0) bytes_moved(send(out, "", 0, MSG_NOSIGNAL), cannot_send_);
   }
 }
 

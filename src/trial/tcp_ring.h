@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <string>
 #include <vector>
 
 #include "os/descriptor.h"
@@ -17,10 +19,12 @@ struct TcpLink {
 /// to end. Each link carries a part of the numbers, and has a thread of its own.
 class TcpRing final : public JobTransport {
  public:
-  TcpRing(std::vector<TcpLink> links, int rank, int hosts);
+  /// `hosts` has their names, by rank.
+  TcpRing(std::vector<TcpLink> links, int rank, const std::vector<std::string>& hosts);
 
   void all_reduce(std::span<uint32_t> numbers) override;
-  void abort() override;
+  /// It closes nothing, or the neighbours could not tell that from a fault of their own connections.
+  void abort() override { is_aborted_ = true; }
 
  private:
   void reduce_part(size_t link, std::span<uint32_t> numbers);
@@ -29,6 +33,9 @@ class TcpRing final : public JobTransport {
   std::vector<std::vector<uint32_t>> arrivals_;  // By link.
   size_t rank_;
   size_t hosts_;
+  std::string cannot_send_;
+  std::string cannot_receive_;
+  std::atomic<bool> is_aborted_ = false;
 };
 
 }  // namespace taketurns::trial

@@ -35,6 +35,12 @@ Team::Team(const Options& options, Meeting meeting)
   random_ = Random(gather<uint64_t>({std::random_device()()}).front().front());
 }
 
+std::vector<std::string> Team::names() const {
+  std::vector<std::string> all(hosts_.size());
+  std::ranges::transform(hosts_, all.begin(), &Host::name);
+  return all;
+}
+
 void Team::barrier() { await(group_.barrier()); }
 
 Duration Team::longest(Duration own) { return std::ranges::max(gather(std::vector{own})).front(); }
@@ -63,14 +69,15 @@ void Team::watch() const {
 }
 
 Error Team::fail(const Error& own) {
+  if (cause_) return *cause_;
   // A silence may come of a death. An abort may come of either, so it waits for the host that saw the silence.
   const int steps_from_cause = own.code() == ErrorCode::aborted ? 2 : own.code() == ErrorCode::peer_silent ? 1 : 0;
   for (Duration waited{}; waited < steps_from_cause * kTimeForNews; waited += kWatchInterval) {
-    if (const std::optional<Error> error = failure()) return *error;
+    if (const std::optional<Error> error = failure()) return cause_.emplace(*error);
     std::this_thread::sleep_for(kWatchInterval);
   }
   group_.abort(fmt::format("on {}, {}", hosts_[rank()].name, own.what()));
-  return own;
+  return cause_.emplace(own);
 }
 
 }  // namespace taketurns::trial

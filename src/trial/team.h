@@ -12,6 +12,7 @@ class Team {
 
   const Options& options() const { return options_; }
   const std::vector<Host>& hosts() const { return hosts_; }
+  std::vector<std::string> names() const;
   int rank() const { return group_.rank(); }
   int size() const { return group_.size(); }
   /// For an endpoint of a job's.
@@ -46,6 +47,7 @@ class Team {
   std::vector<Host> hosts_;
   Group group_;
   Random random_{0};
+  std::optional<Error> cause_;
 };
 
 /// For a group of all the hosts, whose endpoints are open.

@@ -50,7 +50,7 @@ Record play_with(Team& team, TcpLinks& tcp) {
   const Options& options = team.options();
   options.on_progress("Measuring the path.");
   Record record{.queue_budget = team.longest(options.job.settings.queue_budget), .contenders = contenders_of(team)};
-  for (const Host& host : team.hosts()) record.hosts.push_back(host.name);
+  record.hosts = team.names();
   const Path path = measure_delays(team, tcp);
   measure_rates(team, tcp, path, record.contenders);
   record.round_trip = path.round_trip;

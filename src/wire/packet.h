@@ -23,11 +23,12 @@ inline constexpr uint8_t kVersionRefusal = 6;
 inline constexpr uint8_t kInvitation = 7;  // It shows where its endpoint can be dialled, and opens the way there.
 inline constexpr uint8_t kPortQuery = 8;   // It asks for another port to invite.
 inline constexpr uint8_t kPortOffer = 9;   // It has that port's number in place of the initiator's session.
-inline constexpr uint8_t kData = 0x40;     // Any of the three flags below may be added to this.
+inline constexpr uint8_t kData = 0x40;     // Any of the four flags below may be added to this.
 inline constexpr uint8_t kTimed = 1;       // The responder must report when this packet arrived.
 inline constexpr uint8_t kAckNow = 2;      // The responder must acknowledge this packet without delay.
 inline constexpr uint8_t kEnd = 4;         // This packet's message is the stream's end.
-constexpr bool is_data(uint8_t first_byte) { return (first_byte & ~(kTimed | kAckNow | kEnd)) == kData; }
+inline constexpr uint8_t kPatient = 8;     // The Status of a commit may wait as long as an Ack may.
+constexpr bool is_data(uint8_t first_byte) { return (first_byte & ~(kTimed | kAckNow | kEnd | kPatient)) == kData; }
 }  // namespace kind
 
 using SessionId = uint16_t;

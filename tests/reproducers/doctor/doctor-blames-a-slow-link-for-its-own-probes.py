@@ -3,6 +3,8 @@
 `--no-load`. It then asks for a change because probes were lost "without any load", and because of jitter.
 survey_paths() sends them at a fixed pace of over 1 Mbit/s. CONTROL=1 makes the path 10 Mbit/s."""
 
+import re
+
 from lib.rig import CONTROL, cannot, play, sh
 from lib.routed import ADDRESSES, doctors, finding, make_hosts
 
@@ -15,7 +17,8 @@ def script():
     if connecting.wait(70) not in (0, 2):
         cannot(connecting.err)
     findings = [finding(connecting, "one", topic).partition(" -> ")[0] for topic in ("loss", "delay")]
-    return any(text.startswith("CHANGE") for text in findings), " ".join(findings)
+    has_jitter = re.search(r"varies by [\d.]+m?s", findings[1])
+    return findings[0].startswith("CHANGE") or bool(has_jitter), " ".join(findings)
 
 
 play(script)

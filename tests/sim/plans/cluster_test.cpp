@@ -92,6 +92,42 @@ TEST(Cluster, ALateRanksFirstCallWaitsForNoRetry) {
   }
 }
 
+// Each peer gets the signature with the first block, the second block, the token, and one reply for them all.
+TEST(Cluster, AShortCallSendsFourDatagramsToEachPeer) {
+  Cluster cluster({.mtu = Bytes(16'000)});
+  const Cluster::Job job = place(cluster, even_placement(4, 1));
+  CheckedCall call("all_reduce", 52'000, 4, Random(1));
+  for (int repeat = 0; repeat < 64; ++repeat) time_checked(cluster, job, call);
+  const uint64_t before = cluster.packets_sent();
+  constexpr int kCalls = 50;
+  for (int repeat = 0; repeat < kCalls; ++repeat) time_checked(cluster, job, call);
+  EXPECT_LT(static_cast<double>(cluster.packets_sent() - before) / kCalls / (4 * 3), 4.6);
+}
+
+// A reply that nothing hurries waits for a millisecond.
+TEST(Cluster, NoShortCallWaitsForADelayedReplyWhicheverRankIsLate) {
+  for (const int hosts : {2, 4, 7}) {
+    Cluster cluster({.round_trip = 20us});
+    const Cluster::Job job = place(cluster, even_placement(hosts, 1));
+    for (const std::string& name : CheckedCall::kNames) {
+      CheckedCall call(name, 40'000 * hosts, hosts, Random(1));
+      for (int repeat = 0; repeat < 8; ++repeat) time_checked(cluster, job, call);
+      for (int late = 0; late < hosts; ++late) {
+        call.prepare();
+        int left = hosts;
+        for (int turn = 1; turn <= hosts; ++turn) {
+          if (turn == hosts) cluster.pass(150us);
+          const int rank = (late + turn) % hosts;
+          cluster.submit(*job[rank], call.plan(job[rank]->planner, rank), [&] { --left; });
+        }
+        cluster.pass(700us);
+        ASSERT_EQ(left, 0) << name << " on " << hosts << " hosts, with rank " << late << " late";
+        EXPECT_TRUE(call.is_right());
+      }
+    }
+  }
+}
+
 TEST(Cluster, ACallDoesNotWaitForTheLastOnesAcknowledgements) {
   Cluster cluster({.nic_rate = Rate::bits_per_second(1e9), .round_trip = 20ms});
   const Cluster::Job job = place(cluster, even_placement(2, 1));

@@ -286,9 +286,23 @@ def test_rate_and_buffer_of_a_narrow_link(world):
     load = report.forward["load"]
     assert 50e6 < load["delivery_rate"] < 110e6
     assert 30e6 < load["queue"] < 80e6
-    assert [report.verdict(topic) for topic in ["rate", "queue", "DSCP"]] == ["change", "ok", "note"]
+    assert [report.verdict(topic) for topic in ["rate", "queue", "DSCP"]] == ["ok", "ok", "note"]
     assert 25e6 < report.back["load"]["delivery_rate"] < 55e6
     assert "formed in the sending host" in report.finding("queue", BACK)["text"]
+
+
+def test_one_queue_is_told_from_a_queue_for_each_port(world):
+    router, a, b = world.routed(2)
+    router.run("""tc qdisc add dev port2 root handle 1: htb default 1
+                  tc class add dev port2 parent 1: classid 1:1 htb rate 50mbit""")
+    for queue in range(10, 74):
+        router.run(f"""tc class add dev port2 parent 1:1 classid 1:{queue} htb rate 100kbit ceil 50mbit quantum 1500
+                       tc qdisc add dev port2 parent 1:{queue} bfifo limit 30000""")
+    router.filter("forward", [f"udp sport {20000 + n} meta priority set 1:{10 + n}" for n in range(64)])
+    shape(router, "port1", "50mbit", 300_000)
+    report = examine(a, b, "--ports", "20000-20063", to="10.0.2.2:20000", listen="0.0.0.0:20000", load=True)
+    assert "ports have separate queues" in report.finding("sharing")["text"]
+    assert "share one queue" in report.finding("sharing", BACK)["text"]
 
 
 def test_dscp_that_has_priority(world):

@@ -3,6 +3,7 @@
 import re
 import signal
 import subprocess
+import time
 
 import pytest
 from conftest import PATIENCE, PROGRAM
@@ -36,7 +37,7 @@ def test_a_host_that_cannot_reach_the_first_is_told_what_to_check(world, hosts, 
     [
         ("tcp", "drop", r"TCP to 10.0.3.2:\d+ had no answer"),
         ("tcp", "reject with tcp reset", "cannot connect by TCP to 10.0.3.2"),
-        ("tcp", "ip length > 500 drop", "over tcp-.*: a sum has stalled"),
+        ("tcp", "ip length > 500 drop", "over tcp-.*: TCP to 10.0.3.2 has been cut"),
         ("udp", "drop", "UDP"),
     ],
 )
@@ -44,6 +45,16 @@ def test_a_firewall_between_two_hosts_is_reported_on_all(world, hosts, protocol,
     world.router.filter("forward", [f"ip saddr 10.0.2.2 ip daddr 10.0.3.2 ip protocol {protocol} {action}"])
     for process in impatient_trials(hosts, *QUICK):
         assert re.search(cause, failure(process))
+
+
+@pytest.mark.parametrize("action", ["drop", "reject with tcp reset"])
+def test_the_hosts_between_which_only_tcp_is_cut_in_mid_run_are_named_on_all(world, hosts, action):
+    processes = impatient_trials(hosts, *SMALL_JOBS, "--connections", "2", "--rounds", "1", "--duration", "20s")
+    await_line(processes[0], "Round 1")
+    time.sleep(2)
+    world.router.filter("forward", [f"ip saddr 10.0.2.2 ip daddr 10.0.3.2 ip protocol tcp {action}"])
+    for process in processes:
+        assert re.search("TCP (to 10.0.3.2|from 10.0.2.2).*firewall", failure(process))
 
 
 @pytest.mark.parametrize(

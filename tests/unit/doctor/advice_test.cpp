@@ -40,6 +40,7 @@ End sound_end() {
                                     .queue = 8ms,
                                     .marked_queue = 10us,
                                     .datagrams_per_read = 7}}};
+  end.outbound.beside_idle_ports = Load{.queue = 8ms, .marked_queue = 7900us};
   for (int i = 0; i < 32; ++i) end.outbound.ports.push_back({40'000 + 100 * i, 16, 16, 16, 3});
   return end;
 }
@@ -72,7 +73,7 @@ class Advice : public testing::Test {
 };
 
 TEST_F(Advice, SoundHostsAreAllOk) {
-  EXPECT_EQ(count(judge(both), Verdict::ok), 2 * (7 + 8));
+  EXPECT_EQ(count(judge(both), Verdict::ok), 2 * (7 + 9));
   EXPECT_THAT(to_text(judge(both)), testing::EndsWith("To change: 0. Not measured: 0.\n"));
 }
 
@@ -264,11 +265,20 @@ TEST_F(Advice, HeavyLossHidesTheRate) {
   EXPECT_THAT(on("rate"), says(Verdict::unknown, "loses too much"));
 }
 
-TEST_F(Advice, JitterIsRelativeToTheBudget) {
-  way.jitter = 500us;
-  EXPECT_EQ(on("delay").verdict, Verdict::ok);
-  settings.queue_budget = 1ms;
-  EXPECT_EQ(on("delay").verdict, Verdict::change);
+TEST_F(Advice, JitterIsStatedAndNeedsNoChange) {
+  way.jitter = 3ms;
+  EXPECT_THAT(on("delay"), says(Verdict::ok, "varies by 3ms"));
+}
+
+TEST_F(Advice, JobsShareAQueueIfIdlePortsWaitInIt) {
+  EXPECT_THAT(on("sharing"), says(Verdict::ok, "share one queue"));
+  way.beside_idle_ports = Load{.queue = 8ms, .marked_queue = 1ms};
+  EXPECT_THAT(on("sharing"), says(Verdict::note, "separate queues", "one FIFO"));
+  way.jitter = 3ms;
+  EXPECT_EQ(on("sharing").verdict, Verdict::unknown);
+  way.jitter = {};
+  way.beside_idle_ports.reset();
+  EXPECT_EQ(on("sharing").verdict, Verdict::unknown);
 }
 
 TEST_F(Advice, BlackHoleNeedsAChangeUntilTheMtuIsSet) {
@@ -296,11 +306,13 @@ TEST_F(Advice, Dscp) {
   EXPECT_EQ(on("DSCP").verdict, Verdict::note);
 }
 
-TEST_F(Advice, RateIsComparedWithTheSettingOrElseTheNic) {
+TEST_F(Advice, OnlyAStatedRateBelowThePathsNeedsAChange) {
   host.nic_rate = Rate::bits_per_second(100e9);
-  EXPECT_THAT(on("rate"), says(Verdict::change, "the NIC states 100Gbit", "TAKETURNS_NIC_RATE=10Gbit"));
+  EXPECT_THAT(on("rate"), says(Verdict::ok, "carries 10Gbit."));
   host.nic_rate.reset();
-  EXPECT_THAT(on("rate"), says(Verdict::note, "states no rate", "TAKETURNS_NIC_RATE=10Gbit"));
+  EXPECT_THAT(on("rate"), says(Verdict::ok, "carries 10Gbit."));
+  host.nic_rate = Rate::bits_per_second(1e9);
+  EXPECT_THAT(on("rate"), says(Verdict::change, "the NIC states 1Gbit", "TAKETURNS_NIC_RATE=10Gbit"));
   settings.nic_rate = kLinkRate * 1.1;
   EXPECT_EQ(on("rate").verdict, Verdict::ok);
   settings.nic_rate = kLinkRate / 2;

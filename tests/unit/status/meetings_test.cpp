@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <map>
 
@@ -7,6 +7,8 @@
 
 namespace taketurns::status {
 namespace {
+
+using testing::HasSubstr;
 
 constexpr Duration kStep = 500us;
 constexpr Duration kPlayed = 30s;
@@ -62,7 +64,7 @@ TEST(Meetings, JobsOnOneLinkMeetAndTheirLostTimeIsWithinAFifth) {
     ASSERT_EQ(sharing.meetings.size(), 2);
     EXPECT_EQ(sharing.meetings[0].jobs, (std::vector<size_t>{0, 1, 2}));
     EXPECT_EQ(sharing.meetings[1].jobs, (std::vector<size_t>{3, 4}));
-    EXPECT_FALSE(sharing.meetings[0].takes_turns);
+    EXPECT_FALSE(sharing.meetings[0].takes_turns());
     for (size_t job = 0; job < jobs.size(); ++job)
       EXPECT_NEAR(sharing.traffic[job].lost_part, jobs[job].lost_part, jobs[job].lost_part / 5) << job;
   }
@@ -72,7 +74,7 @@ TEST(Meetings, EqualSharesOfAnOverloadedLinkAreNoTurns) {
   for (unsigned seed = 0; seed < 20; ++seed) {
     std::vector<Sender> jobs(3, {0, 0.2, 0.12});
     std::vector<Snapshot> files = play(jobs, seed);
-    EXPECT_FALSE(read(files).sharing.meetings.at(0).takes_turns) << seed;
+    EXPECT_FALSE(read(files).sharing.meetings.at(0).takes_turns()) << seed;
   }
 }
 
@@ -85,10 +87,110 @@ TEST(Meetings, JobsThatNeverSendTogetherMayBeTakingTurns) {
   }
   const Sharing sharing = read(files).sharing;
   ASSERT_EQ(sharing.meetings.size(), 1);
-  EXPECT_TRUE(sharing.meetings[0].takes_turns);
+  EXPECT_TRUE(sharing.meetings[0].takes_turns());
   EXPECT_FALSE(sharing.meetings[0].is_certain);
   EXPECT_EQ(sharing.traffic[0].lost_part, 0);
   EXPECT_NEAR(sharing.traffic[0].period, 0.2, 0.001);
+}
+
+/// Two ranks that send to each other for `length` in every second, at `rate` once a round trip has passed. Jobs on one
+/// `link` meet the same queue, which wanders. Link 0 has none.
+std::vector<Snapshot> far_job(const std::string& name, unsigned link, double rate, Duration start, Duration length) {
+  constexpr Duration kTrip = 40ms, kSpan = 20ms;
+  std::vector<Snapshot> files = ModelledJob{.name = name, .size = 2, .history = 0s}.files();
+  std::mt19937 random(link);
+  for (Time at = kSampled - kPlayed; at < kSampled; at += kSpan) {
+    const Duration queue = link == 0 ? 0us : std::chrono::microseconds(random() % 20'000);
+    const Duration age = (at.time_since_epoch() - start) % 1s;
+    for (Snapshot& file : files) {
+      const Bytes sent = Bytes(1) * (age < kTrip ? 0 : rate * to_seconds(kSpan));
+      if (age < length) file.endpoints[0].sending.push_back({at, at + kSpan, kSpan, sent, queue});
+      file.endpoints[0].peers[0].round_trip = kTrip;
+      file.endpoints[0].peers[0].noise = 700us;
+    }
+  }
+  return files;
+}
+
+/// Both get 10 MB/s, in the same 640 ms of each second. On one link of 20 MB/s, each would take 340 ms alone.
+std::vector<Snapshot> in_step(unsigned one_link, unsigned other_link) {
+  std::vector<Snapshot> files = far_job("a", one_link, 10e6, 0ms, 640ms);
+  std::ranges::move(far_job("b", other_link, 10e6, 0ms, 640ms), std::back_inserter(files));
+  return files;
+}
+
+TEST(Meetings, JobsThatAlwaysCollideAreKnownByTheirQueue) {
+  std::vector<Snapshot> files = in_step(1, 1);
+  const Report report = read(files);
+  EXPECT_THAT(to_text(report, {}), HasSubstr("a and b meet on the network, and their bursts collide: 100% of"));
+  for (const Traffic& job : report.sharing.traffic) EXPECT_NEAR(job.lost_part, 0.3, 0.03);
+}
+
+TEST(Meetings, JobsThatAlwaysSendTogetherWithoutACommonQueueAreNotJudged) {
+  for (std::vector<Snapshot> files : {in_step(0, 0), in_step(1, 2)}) {
+    const Report report = read(files);
+    EXPECT_THAT(to_text(report, {}), HasSubstr("a and b may share a link, which the files do not show"));
+    for (const Traffic& job : report.sharing.traffic) EXPECT_EQ(job.lost_part, 0);
+  }
+}
+
+TEST(Meetings, TheVerdictFollowsTheOverlapThatIsDrawn) {
+  for (Duration lead = 0ms; lead <= 500ms; lead += 100ms) {
+    std::vector<Snapshot> files = far_job("a", 1, 10e6, 0ms, 400ms);
+    std::ranges::move(far_job("b", 1, 10e6, lead, 400ms), std::back_inserter(files));
+    const Report report = read(files);
+    const std::string text = to_text(report, {.columns = 404});
+    const std::string row = text.substr(text.find("\n  a "), 405);
+    const auto cells = [&row](char mark) { return static_cast<double>(std::ranges::count(row, mark)); };
+    const Meeting& meeting = report.sharing.meetings.at(0);
+    EXPECT_NEAR(meeting.overlap, cells('x') / (cells('x') + cells('#')), 0.03) << text;
+    EXPECT_EQ(meeting.takes_turns(), lead >= 300ms) << text;
+  }
+}
+
+TEST(Traffic, LostTimeIsUnknownAfterTwoBursts) {
+  std::vector<Snapshot> files = in_step(1, 1);
+  for (Snapshot& file : files)
+    std::erase_if(file.endpoints[0].sending, [](const Segment& each) { return each.start < kSampled - 2s; });
+  EXPECT_THAT(to_text(read(files), {}), AllOf(HasSubstr("too little to show"), Not(HasSubstr("other jobs"))));
+}
+
+TEST(Traffic, LostTimeFollowsANewRivalWithinSeconds) {
+  std::vector<Snapshot> files = in_step(1, 1);
+  const std::vector<Snapshot> alone = far_job("a", 1, 20e6, 0ms, 340ms);
+  for (size_t index = 0; index < files.size(); ++index) {
+    const auto is_early = [](const Segment& each) { return each.start < kSampled - 10s; };
+    std::vector<Segment>& sending = files[index].endpoints[0].sending;
+    std::erase_if(sending, is_early);
+    if (index < 2)
+      std::ranges::copy_if(alone[index].endpoints[0].sending, std::inserter(sending, sending.begin()), is_early);
+  }
+  const Report report = read(files);
+  EXPECT_NEAR(report.sharing.traffic.at(0).lately_lost_part, 0.3, 0.01);
+  EXPECT_NEAR(report.sharing.traffic.at(0).lost_part, 0.1, 0.01);
+  EXPECT_THAT(to_text(report, {}), HasSubstr("to other jobs. Over the last 29 s that was 10."));
+}
+
+TEST(Traffic, IsJudgedOnlyWhereTheRivalsFilesReach) {
+  std::vector<Snapshot> files = in_step(1, 1);
+  for (Snapshot& file : std::span(files).last(2)) {
+    age(file, 5s);
+    std::erase_if(file.endpoints[0].sending, [](const Segment& each) { return each.end > kSampled - 5s; });
+  }
+  EXPECT_NEAR(read(files).sharing.traffic.at(0).lost_part, 0.3, 0.03);
+}
+
+TEST(Traffic, ItsScenarioHasTheDelayTheNoiseAndBothDirections) {
+  std::vector<Snapshot> files = in_step(1, 1);
+  const std::string text = to_scenario(read(files));
+  for (const char* part : {"delay = \"20000us\"", "delay_jitter = \"700us\"", "\"ring\"", "burst = \"6000000B\""})
+    EXPECT_THAT(text, HasSubstr(part));
+  EXPECT_NEAR(parse_scenario(text, "jobs.toml").links.at(0).rate.bytes_per_second(), 21e6, 0.5e6);
+  for (const size_t receiver : {1, 3}) {
+    files[receiver].endpoints[0].sending.clear();
+    files[receiver].endpoints[0].peers.clear();
+  }
+  EXPECT_THAT(to_scenario(read(files)), HasSubstr("\"pairs\""));
 }
 
 /// Rank 0 sends for 1 ms, waits for the straggler, and sends with it.
@@ -104,9 +206,9 @@ std::vector<Snapshot> with_straggler() {
 TEST(Traffic, HasTheJobsOwnJitterAndPhase) {
   std::vector<Sender> jobs{{0, 0.1, 0.02}};
   std::vector<Snapshot> files = play(jobs, 1);
-  EXPECT_NEAR(read(files).sharing.traffic.at(0).jitter, 0.015, 0.003);
+  EXPECT_NEAR(read(files).sharing.traffic.at(0).history.jitter, 0.015, 0.003);
   files = with_straggler();
-  EXPECT_NEAR(read(files).sharing.traffic.at(0).phase, 0.1, 0.001);
+  EXPECT_NEAR(read(files).sharing.traffic.at(0).history.last_start, -0.2, 0.001);
 }
 
 TEST(Traffic, AStragglerDoesNotSplitAnIterationInTwo) {

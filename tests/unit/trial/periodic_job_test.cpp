@@ -32,7 +32,9 @@ std::vector<std::unique_ptr<TcpRing>> local_ring(int hosts, int connections) {
     }
   }
   std::vector<std::unique_ptr<TcpRing>> ring(hosts);
-  for (int rank = 0; rank < hosts; ++rank) ring[rank] = std::make_unique<TcpRing>(std::move(links[rank]), rank, hosts);
+  std::vector<std::string> names(hosts);
+  for (int rank = 0; rank < hosts; ++rank) names[rank] = "gpu" + std::to_string(rank);
+  for (int rank = 0; rank < hosts; ++rank) ring[rank] = std::make_unique<TcpRing>(std::move(links[rank]), rank, names);
   return ring;
 }
 
@@ -57,7 +59,7 @@ TEST(TcpRing, AddsNumbersThatArriveInPieces) {
   auto [source, in] = socket_pair();
   std::vector<TcpLink> links;
   links.push_back({std::move(in), std::move(out)});
-  TcpRing ring(std::move(links), 0, 2);
+  TcpRing ring(std::move(links), 0, {"gpu0", "gpu1"});
   std::vector<uint32_t> numbers{1, 2, 3, 0x01020304, 0xffffffff, 6};
   auto done = std::async(std::launch::async, [&] { ring.all_reduce(numbers); });
   const std::array<uint32_t, 6> arriving{0x10203040, 2, 0x00ff00fa, 7, 8, 9};
@@ -69,14 +71,16 @@ TEST(TcpRing, AddsNumbersThatArriveInPieces) {
   EXPECT_THAT(numbers, testing::ElementsAre(7, 8, 9, 0x11223344, 1, 0x00ff0100));
 }
 
-TEST(TcpRing, FailsWhenItIsAbortedOrANeighbourIs) {
-  for (const int aborted : {0, 1}) {
-    const auto ring = local_ring(2, 2);
+TEST(TcpRing, FailsWhenItIsAbortedOrNamesANeighbourThatCloses) {
+  for (const bool is_aborted : {true, false}) {
+    auto ring = local_ring(2, 2);
     std::vector<uint32_t> numbers(100);
     auto done = std::async(std::launch::async, [&] { ring[0]->all_reduce(numbers); });
     done.wait_for(10ms);
-    ring[aborted]->abort();
-    EXPECT_THAT([done = done.share()] { done.get(); }, throws_error(ErrorCode::aborted, "by TCP"));
+    is_aborted ? ring[0]->abort() : ring[1].reset();
+    EXPECT_THAT([done = done.share()] { done.get(); }, is_aborted
+                                                           ? throws_error(ErrorCode::cancelled, "")
+                                                           : throws_error(ErrorCode::aborted, "gpu1 has been cut"));
   }
 }
 
