@@ -41,7 +41,7 @@ CALLS = ("all_reduce", "all_gather", "reduce_scatter", "all_to_all", "broadcast"
 PEERS = ("taketurns", "gloo-bbr", "gloo-cubic")
 WARM_UP = 2
 NIC_OVER_CROSSING = 10
-NEW_NETWORK = 0x4000_0000
+NEW_NETWORK, NEW_USERS = 0x4000_0000, 0x1000_0000
 libc = ctypes.CDLL(None, use_errno=True)
 
 Cell = tuple[str, int]
@@ -87,6 +87,8 @@ def network(wire: str, peer: str, round_trip: float, loss: float, options: argpa
 def play_rank(backend: str, rank: int, space: int, store: str, orders: Connection, options: argparse.Namespace) -> None:
     """The other side of time_call(). Its orders come through a pipe, so they put nothing on the path."""
     libc.setns(space, NEW_NETWORK)
+    if options.unprivileged and libc.unshare(NEW_USERS) != 0:
+        raise OSError(ctypes.get_errno(), "cannot give up privileges")
     ranks, cores = options.hosts * options.ranks_per_host, sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[rank % len(cores) :: ranks])
     os.environ.update(GLOO_SOCKET_IFNAME="eth0", TAKETURNS_INTERFACE="eth0")
@@ -217,6 +219,7 @@ def main() -> None:
     add("--seconds", type=float, default=1, help="for a cell, unless five calls take longer")
     add("--most", type=int, default=32, help="calls in a cell")
     add("--patience", type=float, default=5, help="a cell ends once its calls have taken this many seconds")
+    add("--unprivileged", action="store_true", help="so that net.core.rmem_max limits the ranks' sockets")
     add("--verbose", action="store_true", help="also prints every call's time, and the switch's counts")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
