@@ -6,6 +6,7 @@
 #include "control/controller.h"
 #include "path/batch_sizer.h"
 #include "path/pacer.h"
+#include "path/pipe_gauge.h"
 
 namespace taketurns {
 
@@ -101,7 +102,8 @@ class FlowControl {
   Rate policer_rate_;
   Pacer pacer_;
   BatchSizer sizer_;
-  Demand demand_;
+  PipeGauge pipe_;
+  Demand demand_;          // Its window includes the pipe.
   double joint_part_ = 0;  // It is zero unless the flow is joint and has data to send.
   Bytes most_backlog_;     // Since that was last zero.
   bool is_paced_ = true;

@@ -16,8 +16,8 @@ struct Spine {
 class SpineRig {
  public:
   struct Process {
-    Process(sim::Fabric& fabric, Crypto& crypto, Bytes buffer)
-        : host(fabric, crypto, {.receive_capacity = buffer}, Random(1)) {}
+    Process(sim::Fabric& fabric, Crypto& crypto, const sim::HostOptions& options)
+        : host(fabric, crypto, options, Random(1)) {}
     FlowStatistics flow() const { return transport->statistics().flows.at(0); }
 
     sim::Host host;
@@ -37,9 +37,10 @@ class SpineRig {
     }
   }
 
-  Process& add_process(int paths = 0, Bytes socket_buffer = Bytes(64 << 20)) {
+  Process& add_process(int paths = 0, Bytes socket_buffer = Bytes(64 << 20), sim::HostOptions options = {}) {
+    options.receive_capacity = socket_buffer;
     nics_.push_back({add_port(nic_rate_, 1us), add_port(nic_rate_, 1us)});
-    Process& process = processes_.emplace_back(fabric_, *crypto_, socket_buffer);
+    Process& process = processes_.emplace_back(fabric_, *crypto_, options);
     process.host.start({.key = {{std::byte{1}}},
                         .settings = {.nic_rate = nic_rate_, .mtu = Bytes(1500), .paths = paths},
                         .make_application = [&process](Transport& transport) {
