@@ -36,6 +36,7 @@ BulkRunner::BulkRunner(Environment& environment, const Roster& roster, std::stri
 
 void BulkRunner::start(BulkRun& run, bool may_be_patient) {
   run.is_patient_ = may_be_patient && run.timer_ == nullptr && run.budget_ == BulkPlan::kNoBudget;
+  channels_.set_window(ReceiverOptions().window * static_cast<double>(run.topology_.crossing().window_factor()));
   runs_.push_back(&run);
   wanting_.push_back(&run);
   if (!run.flows_.empty()) {

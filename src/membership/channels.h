@@ -37,6 +37,8 @@ class Channels {
   Channels(const Roster& roster, Options options);
 
   void open(int peer);
+  /// For the streams that open from now on.
+  void set_window(Bytes window) { options_.window = window; }
   /// Each of these opens one direction.
   void open_to(int peer) { sender(peer); }
   void open_from(int peer) { receiver(peer); }

@@ -143,10 +143,10 @@ GridRoute choose_route(const Plan& plan, const Topology& topology) {
     route.is_ring.insert(route.is_ring.begin(), topology.most_on_a_host() > kLongestDirectRow);
     shape.has_gateways = !route.is_ring[0] && topology.suits_gateways(plan.megabits);
   }
-  route.batch = kWindowBetweenHosts;
+  route.batch = kWindowBetweenHosts * topology.crossing().window_factor();
   // A window leaves its site only in its ring's last hop.
   route.window = topology.has_sites() ? busy_window
-                 : starts_with_ring   ? std::max(kWindowBetweenHosts / per_host, kSegmentsForOverlap)
+                 : starts_with_ring   ? std::max(route.batch / per_host, kSegmentsForOverlap)
                                       : 1;
   if (starts_with_ring && path.is_long() && plan.megabits > 0) {
     const uint64_t least_slice = std::max(kLeastSlice, path.megabits_per_second * kLeastSliceMicroseconds / 8);

@@ -1,6 +1,7 @@
 // The way from one host to another, as plans see it.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 
@@ -16,6 +17,8 @@ struct PathModel {
   constexpr uint64_t bytes_per_hop() const { return megabits_per_second * two_hops_us() / 16; }
   /// Whether a hop takes longer than sending several small messages does.
   bool is_long() const { return round_trip >= std::chrono::microseconds(500); }
+  /// Windows are sized for up to 10 ms, and are this many times larger here. A loss holds data up for several trips.
+  size_t window_factor() const { return std::clamp<size_t>(round_trip / std::chrono::milliseconds(10), 1, 8); }
 
   std::chrono::microseconds round_trip{};
   uint32_t megabits_per_second = 0;
