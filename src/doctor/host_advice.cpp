@@ -20,18 +20,19 @@ Rate sending_rate(const End& from) {
   return std::max(from.host.nic_rate.value_or(Rate()), load ? load->delivery_rate : Rate());
 }
 
-// All that is in flight must fit the receive buffer, and a standing queue is in flight too.
+// On a short path all that is in flight must fit the receive buffer, and a standing queue is in flight too.
 Finding judge_buffers(const End& end, const End& peer) {
   const Bytes wanted = UdpSocket::Options().buffer;
-  const Bytes in_flight = sending_rate(peer) * (peer.outbound.round_trip + peer.settings.queue_budget / 2);
+  constexpr Duration kShortPath = std::chrono::milliseconds(2);  // A longer one holds its data itself.
+  const Bytes in_flight =
+      sending_rate(peer) * (std::min(peer.outbound.round_trip, kShortPath) + peer.settings.queue_budget / 2);
   const Bytes needed = std::clamp(in_flight, kSmallBuffer, wanted);
   const Host& host = end.host;
   const std::string granted = fmt::format("A socket gets {} to receive in and {} to send from",
                                           to_string(host.receive_buffer), to_string(host.send_buffer));
   if (std::min(host.receive_buffer, host.send_buffer) >= needed) return {"buffers", Verdict::ok, granted + "."};
   return {"buffers", Verdict::change,
-          fmt::format("{}, but this path needs {}. A smaller buffer limits what can be in flight.", granted,
-                      to_string(needed)),
+          fmt::format("{}, but this path needs {}. A smaller buffer limits the rate.", granted, to_string(needed)),
           fmt::format("Run `sysctl -w net.core.rmem_max={0} net.core.wmem_max={0}`, outside any container.",
                       wanted.count())};
 }

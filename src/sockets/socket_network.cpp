@@ -236,7 +236,7 @@ std::vector<std::string> SocketNetwork::warnings() const {
   if (!ports_.shortage().empty()) all.push_back(ports_.shortage());
   if (receive_capacity() >= kAmpleBuffer) return all;
   all.push_back(
-      fmt::format("this host grants a socket {} to receive in, and no more than that can arrive in each round trip. "
+      fmt::format("this host grants a socket {} to receive in, which can limit the rate of a fast path. "
                   "To lift that: sysctl -w net.core.rmem_max={size} net.core.wmem_max={size}",
                   to_string(receive_capacity()), fmt::arg("size", UdpSocket::Options().buffer.count())));
   return all;

@@ -76,6 +76,25 @@ TEST(Cluster, BroadcastsWithDifferentRootsRunAtOnce) {
   }
 }
 
+// A loss holds a stream up for several round trips, in which this path carries more than the usual windows hold.
+TEST(Cluster, ASumFillsALongLossyPath) {
+  Cluster cluster({.nic_rate = Rate::bits_per_second(2e9), .round_trip = 80ms, .buffer = 20ms, .loss = 0.001});
+  const Cluster::Job job = place(cluster, even_placement(2, 1));
+  std::array data{std::vector<std::byte>(200'000'000), std::vector<std::byte>(200'000'000)};
+  const auto time_sum = [&] {
+    int left = 2;
+    for (const int rank : {0, 1})
+      cluster.submit(*job[rank], job[rank]->planner.all_reduce(data[rank], DataType::int32, Reduction::sum),
+                     [&] { --left; });
+    Duration time{};
+    for (; left > 0; time += 1ms) cluster.pass(1ms);
+    return time;
+  };
+  time_sum();
+  time_sum();
+  EXPECT_LT(time_sum(), 800ms + 8 * 80ms);  // Its bytes take 800 ms.
+}
+
 // Its streams' Offers have been turned away, and their next retry may be milliseconds off.
 TEST(Cluster, ALateRanksFirstCallWaitsForNoRetry) {
   for (Duration lateness = 20ms; lateness < 30ms; lateness += 2ms) {

@@ -153,6 +153,8 @@ TEST_F(Advice, BuffersMustHoldWhatThePeerHasInFlight) {
   EXPECT_THAT(on("buffers"), says(Verdict::change, "needs 6.3MB", "sysctl -w net.core.rmem_max=33554432"));
   both.listening.settings.queue_budget = 1ms;
   EXPECT_EQ(on("buffers").verdict, Verdict::ok);
+  both.listening.outbound.round_trip = both.connecting.outbound.round_trip = 80ms;
+  EXPECT_EQ(on("buffers").verdict, Verdict::ok);
   host.send_buffer = Bytes(212'992);
   EXPECT_THAT(on("buffers"), says(Verdict::change, "213KB to send from", "net.core.wmem_max=33554432"));
 }
