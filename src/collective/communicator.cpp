@@ -141,7 +141,13 @@ void Communicator::on_grace_period() {
 
 void Communicator::on_scheduler_change() {
   if (membership_.has_joined() && !stopped_) point_to_point_.on_joined();
-  if (membership_.has_joined() && !std::exchange(has_joined_, true)) callbacks_.on_joined();
+  if (membership_.has_joined() && !std::exchange(has_joined_, true)) {
+    const Roster& roster = membership_.roster();
+    if (!stopped_)
+      job_ = roster.transport.join_job(
+          {rank_, roster.size(), [&roster](int rank) { return roster.directory.dialled(rank); }});
+    callbacks_.on_joined();
+  }
   if (!stopped_ && !scheduler_.is_empty() &&
       scheduler_.succeeded() >= std::min(elsewhere_.held, membership_.call_limit())) {
     membership_.fail(
@@ -266,6 +272,7 @@ void Communicator::stop(const Error& error) {
   if (stopped_) return;
   stopped_ = error;
   if (error.code() == ErrorCode::aborted) succession_.stop_awaiting_newcomers();
+  job_.reset();
   meter_.on_stopped(error);
   held_at_stop_ = scheduler_.closing();
   ids_in_doubt_ = scheduler_.closing_ids();

@@ -101,6 +101,7 @@ class Communicator {
   CallOrder order_;
   Succession succession_;
   DeadlineTimer timer_;
+  TaskHandle job_;
 
   std::optional<Time> held_since_;  // Since then, no collective has run although some are held.
   WaitReporter held_reporter_;

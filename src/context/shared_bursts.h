@@ -40,8 +40,7 @@ class SharedBursts {
     tracker->on_flow_busy(busy);
     busy_flows_.store(tracker->busy_flows(), std::memory_order_relaxed);
   }
-  double own_progress() const { return locked().job.own_progress(); }
-  void set_lead(double lead) { locked().job.set_lead(lead); }
+  void on_news(const BurstNews& news, Time now) { locked().job.on_news(news, latest(now)); }
   void set_bids(const Bids& bids) { locked()->set_bids(bids); }
 
   int busy_flows() const { return busy_flows_.load(std::memory_order_relaxed); }
@@ -50,6 +49,9 @@ class SharedBursts {
     return policy_.share_of(params, part, flow);
   }
   std::optional<ProgressReport> progress_report(Time now) const { return locked().job.report(latest(now)); }
+  std::optional<BurstNews> news(Time now) const { return locked().job.news(latest(now)); }
+  Duration news_interval() const { return locked().job.news_interval(); }
+  bool is_losing_time() const { return locked().job.is_losing_time(); }
   std::optional<BurstProgress> progress(const BurstPart& part) const { return locked()->progress(part); }
   uint64_t begun() const { return locked()->begun(); }
   Rate best_rate() const { return locked()->best_rate(); }

@@ -18,17 +18,17 @@ constexpr double kReportAge = 0.35;
 
 void JobProgress::on_round_trip(Duration time) { round_trip_ = std::max(time, round_trip_ - round_trip_ / 64); }
 
-void JobProgress::on_report(const void* source, const ProgressReport& report, double own, Time now) {
+void JobProgress::on_report(const void* source, const ProgressReport& report, double own, Time now, Duration lasts) {
   // The worker's progress is taken to have grown evenly since the last report.
   const double ages = (to_seconds(now - std::exchange(heard_, now)) + 1e-9) / (kReportAge * to_seconds(round_trip_));
   const double kept = std::exp(-ages);
   recent_ = recent_ * kept + (own - std::exchange(own_, own).value_or(own)) * (1 - kept) / ages;
 
-  const Time expires = now + std::min(lifetime_, kTripsOfUse * round_trip_);
+  const Time expires = now + (source == nullptr ? lasts : std::min(lifetime_, kTripsOfUse * round_trip_));
   for (size_t hops = 0; hops < report.size(); ++hops) {
     const double gap = std::to_integer<int>(report[hops]) / kSteps - (own - recent_);
     Entry& entry = entries_[hops];
-    if (source == entry.source || gap <= entry.gap_at(now)) entry = {gap, source, expires};
+    if ((source != nullptr && source == entry.source) || gap <= entry.gap_at(now)) entry = {gap, source, expires};
   }
 }
 

@@ -23,10 +23,11 @@ class JobProgress {
   // For these, `own` is the fraction of this endpoint's burst that is delivered.
 
   void on_round_trip(Duration time);
-  /// `source` tells one peer from another.
-  void on_report(const void* source, const ProgressReport& report, double own, Time now);
+  /// `source` tells one peer from another. It is null for those that report by turns, and that report then `lasts`.
+  void on_report(const void* source, const ProgressReport& report, double own, Time now, Duration lasts = {});
   void forget();
   Duration lifetime() const { return lifetime_; }
+  Duration round_trip() const { return round_trip_; }
 
   /// A worker that is idle holds nobody up, and only passes on what it has heard.
   ProgressReport make_report(double own, bool is_idle, Time now) const;

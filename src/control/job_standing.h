@@ -7,6 +7,15 @@
 
 namespace taketurns {
 
+/// A report, with what shows whether it is of the same burst. A pipeline's stages, for one, each have their own.
+struct BurstNews {
+  ProgressReport report{};
+  Duration since_start{};
+  uint64_t size = 0;
+
+  static void fields(auto& self, auto& codec) { codec(self.report, self.since_start, self.size); }
+};
+
 /// Where the slowest flow of an endpoint's job stands in the present burst. A job ends with that flow, so one that runs
 /// ahead gains nothing, and only takes a link from another job.
 class JobStanding {
@@ -21,9 +30,11 @@ class JobStanding {
   /// Returns the report to send with Acks, or nothing if the last burst ended long ago.
   std::optional<ProgressReport> report(Time now) const;
 
-  /// As Transport::burst_progress() and Transport::set_burst_lead().
-  double own_progress() const;
-  void set_lead(double lead);
+  /// These are for endpoints of the job that exchange no data with this one.
+  std::optional<BurstNews> news(Time now) const;
+  void on_news(const BurstNews& news, Time now);
+  Duration news_interval() const;
+  bool is_losing_time() const;
 
   /// The least fraction that a flow of this endpoint, or of a nearby one, has delivered.
   double slowest(Time now) const;
@@ -38,7 +49,6 @@ class JobStanding {
   JobProgress peers_;
   const BurstPart* laggard_ = nullptr;  // The flow that is furthest behind. It is only compared, so it may be gone.
   double laggard_fraction_ = 1;
-  std::optional<double> lead_;  // As the job has told it, which replaces the reports in Acks.
 };
 
 }  // namespace taketurns

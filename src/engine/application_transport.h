@@ -58,8 +58,7 @@ class ApplicationTransport final : public Transport {
   std::unique_ptr<ReceiveStream> open_receiver(std::string name, ReceiverOptions options) override;
   void declare_burst(Bytes size) override;
   void set_computing(bool is_computing) override;
-  double burst_progress() const override { return core()->burst_progress(); }
-  void set_burst_lead(double lead) override { core()->set_burst_lead(lead); }
+  TaskHandle join_job(JobMembers members) override { return core()->join_job(std::move(members)); }
   void set_bids(const Bids& bids) override;
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) const override;
   void invite(const Address& peer, std::string_view stream) override { core()->invite(peer, stream); }

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "collective/communicator.h"
+#include "core/progress_exchange.h"
 #include "crypto/system_crypto.h"
 #include "dealing/agreement.h"
 #include "durable/digest.h"
@@ -42,6 +43,7 @@ void parse(const ByteSpan bytes) {
   if (const auto ports = read_offer(bytes); !ports.empty() && !std::ranges::equal(write_offer(ports).bytes, bytes))
     std::abort();
   take_record<PeerNews>(rest = bytes);
+  take_record<ProgressNote>(rest = bytes);
   if (WitnessHandshake::Greeting greeting; bytes.size() == sizeof greeting) {
     std::memcpy(&greeting, bytes.data(), sizeof greeting);
     if (WitnessHandshake(*make_system_crypto(), {}, {}).read(greeting)) std::abort();

@@ -36,6 +36,41 @@ TEST(JobStanding, FollowsTheSlowestFlowOfAnEndpoint) {
   EXPECT_EQ(worker.job.slowest({}), 0.625);
 }
 
+/// It has delivered half of a burst of 10 MB, at 1 GB/s until it then waited for `lost`.
+struct HalfwayWorker : StandingWorker {
+  explicit HalfwayWorker(Duration lost = {}) : now(Time() + 5ms + lost) {
+    for (int sample = 0; sample < 1000; ++sample) job.on_round_trip(100us);
+    bursts.declare(Bytes(10'000'000), {});
+    queue(part, 10'000'000);
+    deliver(part, 5'000'000, Time() + 5ms);
+    bursts.on_path_alive(now);
+  }
+
+  BurstPart part;
+  Time now;
+};
+
+TEST(JobStanding, NeedsNewsOnlyWhileItLosesTime) {
+  EXPECT_FALSE(HalfwayWorker().job.is_losing_time());
+  HalfwayWorker late(2ms);
+  EXPECT_TRUE(late.job.is_losing_time());
+  late.deliver(late.part, 5'000'000, late.now + 5ms);
+  EXPECT_FALSE(late.job.is_losing_time());
+}
+
+TEST(JobStanding, YieldsForAWhileToNewsOfTheSameBurstAndToNoOther) {
+  const auto slowest_after = [](Duration since_start, uint64_t size, Duration later = {}) {
+    HalfwayWorker worker;
+    worker.job.on_news({.since_start = since_start, .size = size}, worker.now);
+    return worker.job.slowest(worker.now + later);
+  };
+  EXPECT_EQ(slowest_after(4ms, 7'000'000), 0);
+  EXPECT_EQ(slowest_after(4ms, 7'000'000, 1ms), 0.5);
+  EXPECT_EQ(slowest_after(12ms, 7'000'000), 0.5);
+  EXPECT_EQ(slowest_after(4ms, 70'000'000), 0.5);
+  EXPECT_EQ(slowest_after(kForever, UINT64_MAX), 0.5);
+}
+
 TEST(JobStanding, DoesNotYieldForAPeerThatHasNothingLeftToSend) {
   StandingWorker own;
   StandingWorker peer;

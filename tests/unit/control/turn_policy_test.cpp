@@ -42,7 +42,11 @@ class WeighedJob {
     bursts_.on_queued(part_, size_, now_);
   }
 
-  void set_lead(double lead) { job_.set_lead(lead); }
+  void set_lead(double lead) {
+    ProgressReport report;
+    report.fill(static_cast<std::byte>(std::ceil(255 * (bursts_.progress()->fraction() - lead))));
+    job_.on_report(this, report, now_);
+  }
   void set_split(FlowSplit split) { part_.split = split; }
 
   double weight(FlowFacts flow = {}) {
