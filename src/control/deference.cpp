@@ -69,6 +69,9 @@ void Deference::on_ack(const AckEvent& ack) {
   const bool is_same_burst = burst && flow.share.burst_number == burst_number_ && burst->fraction() < 1;
   if (is_same_burst) burst_.progress = *burst;
   for (const Outcome& each : ack.packets) burst_.has_lost |= each.fate == Fate::lost;
+  // A ring's flow that runs out of data is slow because another rank is, which may be waiting itself.
+  if (state_ == State::measuring && flow.backlog < law_->allowance(flow.now).rate * flow.path.min_round_trip)
+    state_ = State::sending;
   if (state_ == State::sending) return;
   for (const PathEstimate& path : ack.timings) {
     if (!first_queue_) first_queue_ = queue_ = path.queueing;
