@@ -17,7 +17,8 @@ constexpr int kMomentsOfABurst = 32;
 constexpr double kTripsOfABurst = 1.5;
 // Every pair of sending jobs is compared, so one user's flood of files could otherwise hold up everybody's report.
 constexpr int kMaxJobsOfAUser = 256;
-constexpr double kMaxSamples = 1500;
+constexpr double kMaxSamples = 1000;
+constexpr size_t kMaxCompared = 300;
 
 struct Sample {
   double from;
@@ -72,13 +73,13 @@ struct Sender {
 Relation relate(const Sender& a, const Sender& b) {
   constexpr double kDeviations = 5;
   std::vector<double> a_queues, b_queues;
-  double speeds = 0;
-  for (const Sample& own : a.samples) {
-    const std::optional<Sample> other = sample_of(b.history, own.from, own.to);
+  double speeds = 0, tried = 0;
+  for (auto own = a.samples.rbegin(); own != a.samples.rend() && a_queues.size() < kMaxCompared; ++own, ++tried) {
+    const std::optional<Sample> other = sample_of(b.history, own->from, own->to);
     if (!other) continue;
-    a_queues.push_back(own.queue);
+    a_queues.push_back(own->queue);
     b_queues.push_back(other->queue);
-    speeds += own.rate / a.rate * other->rate / b.rate;
+    speeds += own->rate / a.rate * other->rate / b.rate;
   }
   const auto count = static_cast<double>(a_queues.size());
   if (count < 6) return Relation::unknown;
@@ -93,8 +94,7 @@ Relation relate(const Sender& a, const Sender& b) {
   if (likeness > 0.5 && std::atanh(likeness) * std::sqrt(count - 3) > kDeviations) return Relation::meet;
   if (speeds < 0.7 && (1 - speeds) * std::sqrt(count) > kDeviations) return Relation::meet;
   // Behind a policer there is no queue, and jobs that always send together have no faster times to compare with.
-  const bool were_seen_apart = count < 0.9 * static_cast<double>(a.samples.size());
-  return count >= 30 && likeness < 0.3 && speeds > 0.85 && were_seen_apart ? Relation::apart : Relation::unknown;
+  return count >= 30 && likeness < 0.3 && speeds > 0.85 && count < 0.9 * tried ? Relation::apart : Relation::unknown;
 }
 
 double overlap_of(const std::vector<Traffic>& all, const Traffic& job, double from, double to, int count) {
