@@ -51,7 +51,7 @@ double correlation(const std::vector<double>& one, const std::vector<double>& ot
   return dot(x, y) / (std::sqrt(dot(x, x) * dot(y, y)) + 1);
 }
 
-enum class Relation : uint8_t { unknown, meet, apart };
+enum class Relation : uint8_t { unknown, one_queue, slow_together, apart };
 
 struct Sender {
   explicit Sender(const History& own) : history(own), length(std::max({own.grain, own.round_trip, 1e-3})) {
@@ -91,8 +91,8 @@ Relation relate(const Sender& a, const Sender& b) {
   }
   likeness += correlation(a_queues, b_queues) / 2;
   speeds /= count;
-  if (likeness > 0.5 && std::atanh(likeness) * std::sqrt(count - 3) > kDeviations) return Relation::meet;
-  if (speeds < 0.7 && (1 - speeds) * std::sqrt(count) > kDeviations) return Relation::meet;
+  if (likeness > 0.5 && std::atanh(likeness) * std::sqrt(count - 3) > kDeviations) return Relation::one_queue;
+  if (speeds < 0.7 && (1 - speeds) * std::sqrt(count) > kDeviations) return Relation::slow_together;
   // Behind a policer there is no queue, and jobs that always send together have no faster times to compare with.
   return count >= 30 && likeness < 0.3 && speeds > 0.85 && count < 0.9 * tried ? Relation::apart : Relation::unknown;
 }
@@ -200,26 +200,34 @@ Sharing find_meetings(const std::vector<Job>& jobs) {
     if (count < kMaxJobsOfAUser) all[job].history = History(jobs[job]);
     if (!all[job].history.cuts.empty()) count += senders.try_emplace(job, all[job].history).second ? 1 : 0;
   }
-  Partition links(jobs.size());
-  std::set<std::pair<size_t, size_t>> apart;
+  std::map<Relation, std::set<std::pair<size_t, size_t>>> pairs;
   for (const auto& [a, one] : senders) {
     for (const auto& [b, other] : senders) {
-      if (b == a) break;
-      const Relation relation = one.length > other.length ? relate(one, other) : relate(other, one);
-      if (relation == Relation::apart) apart.insert({{a, b}, {b, a}});
-      if (relation != Relation::meet) continue;
-      links.join(a, b);
-      all[a].meets_others = all[b].meets_others = true;
+      if (b < a) pairs[one.length > other.length ? relate(one, other) : relate(other, one)].insert({{a, b}, {b, a}});
     }
+  }
+  // Two jobs can be slow at the same times because each meets others. So a common queue counts first.
+  auto& met = pairs[Relation::one_queue];
+  const auto& apart = pairs[Relation::apart];
+  for (const auto& [a, b] : met) all[a].meets_others = true;
+  for (const auto& [a, b] : pairs[Relation::slow_together]) {
+    if (!all[a].meets_others || !all[b].meets_others) met.emplace(a, b);
+  }
+  Partition links(jobs.size());
+  for (const auto& [a, b] : met) {
+    links.join(a, b);
+    all[a].meets_others = true;
   }
   std::map<size_t, std::vector<size_t>> by_link;
   for (const auto& [job, sender] : senders) by_link[links.root(job)].push_back(job);
-  // Sets of jobs that nothing shows to be apart may be one.
+  // A job that is not known to meet any may belong to a set from which nothing shows it to be apart.
   std::vector<Meeting> meetings;
   for (const auto& [link, set] : by_link) {
     const auto open = std::ranges::find_if(meetings, [&, &set = set](const Meeting& meeting) {
       const auto are_apart = [&](size_t a, size_t b) { return apart.contains({a, b}); };
-      return std::ranges::find_first_of(meeting.jobs, set, are_apart) == meeting.jobs.end();
+      const auto is_placed = [&](size_t job) { return all[job].meets_others; };
+      return (set.size() == 1 || std::ranges::none_of(meeting.jobs, is_placed)) &&
+             std::ranges::find_first_of(meeting.jobs, set, are_apart) == meeting.jobs.end();
     });
     Meeting& meeting = open != meetings.end() ? *open : meetings.emplace_back();
     meeting.is_certain = meeting.jobs.empty();
