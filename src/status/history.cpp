@@ -62,7 +62,6 @@ History::History(const Job& job) {
   is_periodic = cuts.size() > 1 && end - cuts.back() < kStaleAfter + 3 * period_of(pauses);
   if (is_periodic) {
     jitter = (quantile(computing, 0.75) - quantile(computing, 0.25)) / kDeviationsBetweenQuartiles;
-    last_start = pauses.back().end;
     // The pause that is under way ends a burst too.
     if (const double cut = sums_.back().first + median(computing) / 2; cut < known_until) cuts.push_back(cut);
     return;

@@ -27,7 +27,6 @@ class History {
   std::vector<double> cuts;
   bool is_periodic = false;
   double jitter = 0;              ///< The standard deviation of its computing time.
-  double last_start = 0;          ///< Of a burst.
   double known_from = -HUGE_VAL;  ///< A busy job's files hold only its last few seconds.
   double known_until = 0;
   double senders = 0;  ///< How many ranks, if all sent as much as the busiest.

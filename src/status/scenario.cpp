@@ -18,6 +18,7 @@ constexpr double kMaxDuration = 1800;
 constexpr double kBytesToPlay = 4e9;
 constexpr double kMinScaledBurst = 500e3;
 constexpr double kNearlyTheLink = 0.8;
+constexpr double kUnstatedNic = 4;  // Times the link.
 constexpr double kUsualBuffer = 0.01;
 constexpr double kMbitOnTheWire = 8e-6 * 1.05;  // For each byte a second of payload.
 
@@ -47,8 +48,10 @@ bool sends_both_ways(const Job& job) {
 std::string to_scenario(const Report& report) {
   const std::vector<Traffic>& traffic = report.sharing.traffic;
   Partition partition(traffic.size());
+  std::vector<double> origins(traffic.size());  // Jobs begin as they do in the drawing.
   for (const Meeting& meeting : report.sharing.meetings) {
     for (const size_t job : meeting.jobs) {
+      origins[job] = meeting.from;
       if (meeting.is_certain || meeting.takes_turns() || traffic[job].meets_others)
         partition.join(job, meeting.jobs[0]);
     }
@@ -80,15 +83,18 @@ std::string to_scenario(const Report& report) {
     for (const Flow& flow : report.jobs[job].flows) noises.emplace_back(flow.noise, flow.bytes);
     buffer = std::max(buffer, weighted_quantile(queues, 0.995));
     noise = std::max(noise, weighted_quantile(noises, 0.5));
-    // Equal jobs must come out equal, or they would drift through each other. So a rate near the link's is the link's.
-    const double rate = own.path_rate > kNearlyTheLink * links[link].first ? links[link].first : own.path_rate;
+    // A job that gets nearly the link's rate is not limited by its NIC. Otherwise equal jobs would come out unequal.
+    const double stated = std::ranges::max_element(report.jobs[job].ranks, {}, &Rank::nic_rate)->nic_rate;
+    const double ample = stated > 0 ? stated : kUnstatedNic * links[link].first;
+    const double nic = own.path_rate > kNearlyTheLink * links[link].first ? ample : own.path_rate;
     const double compute = std::max(0.0, own.period * (1 - own.sending_part));
+    const auto pause = std::ranges::lower_bound(history.cuts, origins[job] + compute / 2);
+    const double start = pause == history.cuts.end() ? 0 : *pause - compute / 2 - origins[job];
     jobs += fmt::format(
         "\n[[job]]\nname = {0}\nworkers = [\"left{1}\", \"right{1}\"]\npattern = \"{2}\"\nnic = \"{7:.3f}Mbit\"\n"
         "compute = \"{3:.3f}ms\"\njitter = \"{4:.3f}ms\"\nburst = \"{5:.0f}B\"\nstart = \"{6:.3f}ms\"\n",
         scenario_name(report.jobs[job].name, names), link, sends_both_ways(report.jobs[job]) ? "ring" : "pairs",
-        compute * 1e3, std::min(history.jitter, compute) * 1e3, burst,
-        (own.period + std::fmod(std::min(history.last_start, 0.0) - compute, own.period)) * 1e3, rate * kMbitOnTheWire);
+        compute * 1e3, std::min(history.jitter, compute) * 1e3, burst, start * 1e3, nic * kMbitOnTheWire);
   }
   if (jobs.empty())
     throw Error(ErrorCode::invalid_argument, "no job has used the network in the last minute, so there is no scenario");

@@ -207,8 +207,11 @@ TEST(Traffic, HasTheJobsOwnJitterAndPhase) {
   std::vector<Sender> jobs{{0, 0.1, 0.02}};
   std::vector<Snapshot> files = play(jobs, 1);
   EXPECT_NEAR(read(files).sharing.traffic.at(0).history.jitter, 0.015, 0.003);
-  files = with_straggler();
-  EXPECT_NEAR(read(files).sharing.traffic.at(0).history.last_start, -0.2, 0.001);
+  files = far_job("a", 1, 10e6, 100ms, 400ms);
+  std::ranges::move(far_job("b", 1, 10e6, 600ms, 300ms), std::back_inserter(files));
+  const std::string text = to_scenario(read(files));
+  // Their first bursts come 100 and 600 ms into a second, after they have computed for 600 and 700 ms.
+  EXPECT_THAT(text, AllOf(HasSubstr("start = \"500.000ms\""), HasSubstr("start = \"900.000ms\"")));
 }
 
 TEST(Traffic, AStragglerDoesNotSplitAnIterationInTwo) {
