@@ -104,14 +104,32 @@ The wrong guess was that a lone moment shows the path's rate. On a long path it 
 Bursts beyond the end of a rival's file had counted as lone. With under three bursts the error reached 27 points, so no figure is given then.
 A mean over 30 s lagged over 8 points behind the last six calls in one report of 11, so the text gives the last 8 s first.
 
-`bench/noisy_path/beside_status.py` gave these, on 32 quiet cores and fresh seeds. The errors are in points.
+`bench/noisy_path/beside_status.py` gave these errors in points, on 32 quiet cores, with two fresh seeds for each cell and a report every 2 s. None of its 626 verdicts was wrong.
 
-Over five paths with round trips of 0.2 to 40 ms, with three jobs or five, 19 of 2,169 figures were over 5 points off, and none of 517 verdicts was wrong.
+| Path | `taketurns` | `fair` | Overloaded, `taketurns` | Overloaded, `fair` |
+| --- | --- | --- | --- | --- |
+| `quiet` | −0.9 to 0.3 | −1.0 to 0.3 | 1.4 to 2.4 | −3.9 to 2.8 |
+| `vm-caps` | −1.8 to −0.1 | −1.6 to **5.8** | 0.2 to 2.8 | **−5.4** to 1.4 |
+| `vm-trunk` | −1.9 to −0.9 | −2.0 to −0.9 | −0.5 to 0.9 | −4.7 to 0.6 |
+| `metro` | −1.0 to 0.4 | −1.9 to 0.2 | −3.3 to 0.7 | −1.8 to 1.0 |
+| 40 ms, at 200 Mbit/s | −4.3 to 0.5 | −3.2 to 0.3 | −1.6 to 0.7 | −1.8 to 1.1 |
+| `regions` | −0.3 to **6.1** | −2.0 to 1.0 | | |
+
+So 21 of 2,347 figures missed the target, and the cause was not traced. An earlier run had up to 10.9 on `wild`, before figures were withheld for too few bursts.
+
+With six recordings in one folder, the product of rates joined 53 of 46,785 separate pairs, and the queues one. Jobs that collide elsewhere can be slow in step. So the product no longer joins two jobs that queues have placed,
+which leaves a false meeting in 19 of 250 such folders. With 256 jobs on one link, a report takes 9 s of processor time, where it took 3.
 
 ### The scenario
 
 Each job is a ring of two ranks, on a link with the measured rate and delay. `delay_jitter` is the law's own measure of noise: in the simulator, that came to between 0.4 and 3.4 times the key, at 100 and 1,000 Mbit/s, and to nothing in one case.
-At first each job's compute time was what its estimated burst left of its period. Equal jobs then differed by a percent and drifted through each other, so `compare` promised 7.5% on a quiet path where turns gained nothing. It is now the measured pause.
+Real turns gained −1.5% to 6.3% over `fair` in those runs, where the scenario promised up to 10 points more, and four times had the wrong sign. Three faults made simulated `fair` collide:
+
+- Compute times were what the estimated bursts left of the period, so equal jobs drifted through each other. They are now the measured pauses. That was cured before those runs, and alone it did not help.
+- Phases were carried forward by mean periods, so jobs in turns could start together. They now start as they are drawn.
+- Each NIC was as slow as the link. It is now the stated one, or four times the link.
+
+With all three cured, five scenarios with room promise −0.5% to 1.8%, and an overloaded quiet one still 9.5%, where sockets gave 4.6%. Those come from the recordings, and the paired runs were not repeated.
 
 ### The other findings
 

@@ -45,6 +45,14 @@ That was a wrong guess at the cause, since the differences are as large with `ra
 
 Over all fifteen, the trial reads 1.6 points higher. `run.py` counts the iterations that a late job plays alone, and leaves out the time by which a job oversleeps. Both would lower its figure, but neither has been measured.
 
+With the present law and 24 fresh seeds, all six comparisons meet the target. The standard errors are up to 0.015.
+
+| Path | Taketurns: trial, `run.py` | CUBIC: trial, `run.py` |
+| --- | --- | --- |
+| `vm-caps` | 1.026, 1.029 | 1.235, 1.238 |
+| `metro` | 1.038, 1.026 | 1.237, 1.247 |
+| `quiet` | 1.026, 1.029 | 1.233, 1.221 |
+
 ## An independent test
 
 It gave three hosts 37 odd command lines and settings, and then 90 kills, freezes, cuts and restarts at random moments. None hung. The settings found these, which are fixed.
