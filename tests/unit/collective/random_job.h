@@ -16,6 +16,8 @@ class RandomJob : public SimulatedJob {
   static constexpr Duration kLongTimeout = 120s;
   static constexpr uint64_t kFirstSeedWithSharedHosts = 1'000'000'000;
   static constexpr uint64_t kFirstSeedWithSites = 2'000'000'000;
+  /// These begin each stage with five like sums. Only measured sizes get slices, and only untimed calls are patient.
+  static constexpr uint64_t kFirstSeedWithRepeats = 3'000'000'000;
 
   struct Step {
     enum class Kind : uint8_t { barrier, all_reduce, broadcast, all_to_all, message, message_from_anybody };
@@ -56,7 +58,8 @@ class RandomJob : public SimulatedJob {
                      machines_for(seed), 1, sites_for(seed)),
         random(Random(seed).branch("program")),
         is_over(size),
-        progress_(size) {
+        progress_(size),
+        has_repeats_(seed >= kFirstSeedWithRepeats) {
     refuses = [](int) { return true; };
     for (size_t index = 0; index < stage_count; ++index) stages.push_back(draw_stage(index));
     for (int rank = 0; rank < size; ++rank) continue_with(rank, 0, 0);
@@ -138,6 +141,7 @@ class RandomJob : public SimulatedJob {
 
   static SimulatedSites sites_for(uint64_t seed) {
     if (seed < kFirstSeedWithSites) return {};
+    if (seed >= kFirstSeedWithRepeats) return {.hop = seed % 3 == 0 ? 300us : 20us};
     Random random = Random(seed).branch("sites");
     const bool are_stated = random.chance(0.5);
     return {2 + static_cast<int>(random.below(2)), are_stated, are_stated && random.chance(0.5) ? 0ms : 12ms};
@@ -146,6 +150,13 @@ class RandomJob : public SimulatedJob {
   // Collectives come early, so that some ranks finish long before others.
   Stage draw_stage(size_t index) {
     Stage stage{index == 0 || random.chance(0.6) ? "world" : fmt::format("stage {}", index)};
+    if (has_repeats_) {
+      const size_t count = sites.hop > 20us || random.chance(0.5) ? 70'000 : 10'000;
+      while (stage.steps.size() < 5) {
+        stage.steps.push_back({Step::Kind::all_reduce, 0, 1, count, true, std::vector<Duration>(size())});
+        stage.steps.back().think[any_rank()] = random.up_to(2ms);
+      }
+    }
     const uint64_t collectives = 1 + random.below(4);
     const uint64_t steps = collectives + random.below(6);
     for (uint64_t number = 0; number < steps; ++number) {
@@ -271,6 +282,7 @@ class RandomJob : public SimulatedJob {
 
   uint64_t operations_ended_ = 0;
   std::vector<Progress> progress_;
+  const bool has_repeats_;
 };
 
 }  // namespace taketurns::collective

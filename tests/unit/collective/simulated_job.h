@@ -103,6 +103,7 @@ struct SimulatedSites {
   int count = 1;
   bool are_stated = false;
   Duration round_trip{};
+  Duration hop = 20us;  // From one host to another of its site.
 };
 
 class SimulatedJob {
@@ -131,7 +132,7 @@ class SimulatedJob {
         ranks_(size),
         process_ids_(size) {
     for (int rank = 0; rank < size; ++rank) {
-      fabric_.add_port(Port(kNicRate, 10ms, 20us, random_.branch("port", rank)));
+      fabric_.add_port(Port(kNicRate, 10ms, sites.hop, random_.branch("port", rank)));
       options_.members.push_back(
           hosts.emplace_back(fabric_, *crypto_, sim::HostOptions(), random_.branch("host", rank)).address());
     }
@@ -237,9 +238,7 @@ class SimulatedJob {
       hosts[rank].run([&, rank] {
         ranks_[rank]->communicator->submit(
             Planner(rank, options_.members).all_reduce(bytes(more[rank]), DataType::int32, Reduction::sum),
-            {kTimeout, [&, rank](const std::optional<Error>& error, int) {
-               results[rank] = {now(), error};
-             }});
+            {kTimeout, [&, rank](const std::optional<Error>& error, int) { results[rank] = {now(), error}; }});
       });
     }
   }

@@ -32,6 +32,9 @@ class SharedQueue {
   }
 
   void set_rate(Rate rate) { rate_ = rate; }
+  /// After idling, the link passes so much at once.
+  void set_bucket(Bytes size) { bucket_ = size; }
+  Allowance allowance() const { return flows_.front().law.allowance(now_); }
   void add(const Sender& sender) {
     flows_.emplace_back(
         sender,
@@ -87,7 +90,7 @@ class SharedQueue {
     if (flow.last_sent && (flow.credit < 1 || !has_room)) return;
     flow.credit -= 1;
     const Time leaves = std::max(now_, free_at_);
-    if (!is_cut) free_at_ = leaves + kFullPacket / rate_;
+    if (!is_cut) free_at_ = std::max(now_ - bucket_ / rate_, free_at_) + kFullPacket / rate_;
     const Time acked =
         std::max(flow.last_acked, leaves + flow.sender.round_trip + flow.sent++ % 2 * flow.sender.bunching +
                                       from_seconds(to_seconds(noise_) * std::exponential_distribution()(random_)));
@@ -116,6 +119,7 @@ class SharedQueue {
   Params params_;
   Rate rate_;
   Duration noise_;
+  Bytes bucket_;
   std::deque<Flow> flows_;
   Time now_;
   Time free_at_;
@@ -174,6 +178,16 @@ TEST(RateLaw, FillsALinkWhoseNoiseIsFarAboveTheQuietLevel) {
   SharedQueue link(kSharedRate / 10, {{.weight = 0.1, .round_trip = 2ms}}, 500us);
   link.run(500ms);
   EXPECT_GT(link.run(1s)[0], 0.9);
+}
+
+TEST(RateLaw, PollsOnlyWhereItsLinkIsFastBeyondABucket) {
+  for (const double gbits : {2, 5}) {
+    SharedQueue link(Rate::bits_per_second(gbits * 1e9), {{.round_trip = 50us}});
+    link.run(5ms, true);
+    link.set_bucket(Bytes(1'000'000));
+    link.run(100ms);
+    EXPECT_EQ(link.allowance().wants_polling, gbits > 3);
+  }
 }
 
 TEST(RateLaw, HasItsRateAgainSoonAfterAnOutage) {

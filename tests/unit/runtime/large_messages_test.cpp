@@ -96,6 +96,31 @@ TEST(WaitWithNoTime, StillReadsTheSocket) {
   EXPECT_TRUE(reactor.wait_until(0s, has_read));
 }
 
+TEST(Reassembly, EarlyMessagesReuseTheirMemoryUnlessTheApplicationKeepsIt) {
+  const ByteVector message = random_bytes(100'000);
+  ByteVector posted(message.size());
+  SpareBuffers spares;
+  Reassembly reassembly({}, {}, {});
+  const auto arrive = [&] {
+    reassembly.add(reassembly.handed_over().messages, {.message_length = 100'000}, message);
+    return std::weak_ptr(reassembly.storage_of_next());
+  };
+  const auto take_posted = [&] {
+    std::ranges::fill(posted, std::byte{});
+    reassembly.post(posted, &spares);
+    reassembly.take();
+    EXPECT_TRUE(posted == message);
+  };
+  arrive();
+  take_posted();
+  const auto first = arrive();
+  take_posted();
+  ASSERT_FALSE(first.expired());
+  EXPECT_EQ(arrive().lock(), first.lock());
+  const Message kept = reassembly.take();
+  EXPECT_NE(arrive().lock(), first.lock());
+}
+
 TEST(Reassembly, AWithdrawnMessageIsNotCopiedBackUntilItIsTaken) {
   const ByteVector message = random_bytes(20 << 20);
   const size_t half = message.size() / 2;
