@@ -72,7 +72,7 @@ At 2 Gbit/s a rank's CPU time equalled its wall time. The shaper's bucket had li
 | Only polling goes by the sound peak | 0.69, 0.72 | 2.43 on six |
 | **Polling and the short buffer both do** | 0.60 to 0.64, 0.37 to 0.46 | 1.62 on 14 |
 
-A flow that TCP starves has a low sound peak too. If it then sleeps but may lead its pacer only as one that polls, it never gets fast again. The scorecard's other rows at true rates did not move.
+A flow that TCP starves has a low sound peak too. If it then sleeps but may lead its pacer only as one that polls, it never gets fast again. A bucket of over 375 KB still passes for a fast link at 2 Gbit/s, since a sound span may begin with it. The scorecard's other rows at true rates did not move.
 
 At 5 Gbit/s the second lane now takes under 10% of the CPU time. At 10 it takes 46% and gains no time, but one lane carried only 10 to 12 Gbit/s there, and without a shaper two took 0.6 of its time. So lanes have no rule by rate.
 

@@ -181,13 +181,13 @@ TEST(Cluster, ARingOnALongPathFillsANicOfUnknownRate) {
 TEST(Cluster, ARingOnASlowPathPassesOnWhatItHasSoFar) {
   constexpr Rate kRate = Rate::bits_per_second(2e8);
   Cluster cluster({.nic_rate = kRate, .round_trip = 4ms, .buffer = 50ms});
-  const Cluster::Job job = place(cluster, even_placement(8, 1));
-  CheckedCall call("all_reduce", 960'000, 8, Random(1));
+  const Cluster::Job job = place(cluster, even_placement(16, 1));
+  CheckedCall call("all_reduce", 1'920'000, 16, Random(1));
   for (int repeat = 0; repeat < 2; ++repeat) {
     time_checked(cluster, job, call);
     cluster.pass(20ms);
   }
-  EXPECT_LT(to_seconds(time_checked(cluster, job, call)) / to_seconds(Bytes(14 * 120'000) / kRate), 1.3);
+  EXPECT_LT(to_seconds(time_checked(cluster, job, call)) / to_seconds(Bytes(30 * 120'000) / kRate), 1.25);
 }
 
 TEST(Cluster, FlowsSideBySideDoNotFloodANicWhoseRateIsOverstated) {

@@ -184,7 +184,7 @@ TEST(RateLaw, PollsOnlyWhereItsLinkIsFastBeyondABucket) {
   for (const double gbits : {2, 5}) {
     SharedQueue link(Rate::bits_per_second(gbits * 1e9), {{.round_trip = 50us}});
     link.run(5ms, true);
-    link.set_bucket(Bytes(1'000'000));
+    link.set_bucket(Bytes(256'000));
     link.run(100ms);
     EXPECT_EQ(link.allowance().wants_polling, gbits > 3);
   }
