@@ -11,6 +11,9 @@ using Access = SharedReactor::Access;
 // Linux sends a host about one ICMP error a second, which all the ranks there share.
 constexpr Duration kRefusalLife = std::chrono::seconds(10);
 
+// Each endpoint has a key of its own, so all can go by one name.
+constexpr std::string_view kListener = "listener";
+
 std::vector<NicStatistics> nics_of(SharedReactor& shard) {
   std::vector<NicStatistics> nics;
   shard.change(Access::read, [&](Access& access) { nics = access.transport().begin_statistics().nics; });
@@ -41,6 +44,7 @@ Detector::Detector(const Config& config, const Key& key, SharedReactor& home)
   if (witness) card_ = witness->card();
   home_.change(Access::change, [&](Access& access) {
     monitor_.emplace(access.transport(), card_.id).set_witness(std::move(witness));
+    monitor_->links().locator().answer_to(kListener);
     home_.on_refusal([this](const Address& peer) {
       for (const auto& [fate, subscription] : subscriptions_) {
         const auto refusal = fate->refusals.find({peer.host, peer.port});
@@ -65,7 +69,31 @@ Identity Detector::identity() const {
   addresses.reserve(nics.size());
   for (const NicStatistics& nic : nics) addresses.push_back(*nic.address);
   if (addresses.empty()) addresses.push_back(address_);
-  return Identity::of_this_process(addresses, card_);
+  return Identity::of_this_process(addresses, card_, config_.address);
+}
+
+std::optional<Handle> Detector::locate(const Handle& handle) {
+  const Identity& peer = handle.listener;
+  if (!peer.outside()) return handle;
+  const Key key = handle.listeners_key(config_.user_key);
+  std::unique_lock lock(located_mutex_);
+  const auto [entry, is_new] = is_inside_.try_emplace(peer.endpoint);
+  std::optional<bool>* const result = &entry->second;
+  const std::optional<bool> is_inside = *result;
+  lock.unlock();
+  if (is_inside) return *is_inside ? handle : handle.from_outside(config_.user_key.key);
+  if (!is_new) return std::nullopt;
+  home_.post([=, this] {
+    if (is_stopped_) return;
+    monitor_->introduce(peer.addresses(address_));
+    const auto on_end = [=, this](const std::optional<Sighting>& found) {
+      const std::lock_guard relock(located_mutex_);
+      *result = found && found->address != peer.outside();
+    };
+    monitor_->links().locator().locate(
+        {std::string(kListener), {peer.address(address_), *peer.outside()}, config_.silence, key, on_end});
+  });
+  return std::nullopt;
 }
 
 void Detector::stop() {

@@ -35,6 +35,8 @@ class Detector {
   /// Null if deaths are to show only as silence.
   Witness* witness() const { return monitor_->witness(); }
 
+  /// Returns the handle with the address that leads to its listener from here, or nothing while that is searched for.
+  std::optional<Handle> locate(const Handle& handle);
   /// One end of a pair `probes` for both. Following ends by itself with a death, a restart or a silence that has lasted
   /// too long, so that verdict stays.
   std::shared_ptr<PeerFate> follow(const Identity& peer, const Key& peers_key, bool probes);
@@ -54,6 +56,8 @@ class Detector {
   const Address address_;
   Witness::Card card_;
   bool has_several_nics_ = false;
+  std::mutex located_mutex_;
+  std::map<Identity::Word, std::optional<bool>> is_inside_;  // By endpoint, once a search has begun.
   // The rest belongs to the home.
   bool is_stopped_ = false;
   std::optional<PeerMonitor> monitor_;

@@ -19,6 +19,7 @@ class Engines {
   /// Returns the engine for a new connection. Receivers take the even shards by turns, and senders the odd ones. NCCL
   /// opens together the connections that it will use together, such as a ring's, so that spreads those evenly.
   Engine& next(bool is_sender);
+  Detector& detector() { return *detector_; }
   /// Waits until no connection is lingering. Those that are still open take it that the process is exiting.
   void drain();
 

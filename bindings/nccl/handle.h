@@ -34,19 +34,23 @@ inline std::string stream_name(const Token& token) { return fmt::format("nccl/{:
 /// Which process is at one end of a connection. NCCL does not tell a plugin its ranks.
 struct Identity {
   using Word = std::array<uint8_t, 8>;  // A handle has no room for alignment.
-  static constexpr size_t kLeastRoomForName = 11;
+  static constexpr size_t kLeastRoomForName = 10;
 
   /// Without a witness, the card has a port of zero and an id that is still random.
-  static Identity of_this_process(std::span<const Address> addresses, const Witness::Card& card) {
-    const Address& listening = addresses.front();
+  static Identity of_this_process(std::vector<Address> addresses, const Witness::Card& card,
+                                  const std::optional<Address>& outside = {}) {
+    const Address listening = addresses.front();
+    const bool has_outside = outside && outside->host != listening.host;
+    if (has_outside) addresses.insert(addresses.begin() + 1, *outside);
     Identity own{.host = listening.host,
                  .port = listening.port,
                  .witness_port = static_cast<uint16_t>(card.port),
+                 .has_outside = has_outside,
                  .process = static_cast<uint32_t>(getpid()),
                  .endpoint = std::bit_cast<Word>(card.id)};
     gethostname(own.host_name.data(), own.host_name.size());  // A longer name is cut short.
     std::vector<std::byte> list(own.host_name.size() - kLeastRoomForName - 1);
-    list.resize(pack_hosts(listening, addresses.subspan(1), list));
+    list.resize(pack_hosts(listening, std::span(addresses).subspan(1), list));
     if (list.empty()) return own;
     const size_t length = std::min(own.name().size(), own.host_name.size() - list.size() - 1);
     std::fill(own.host_name.begin() + length, own.host_name.end(), 0);
@@ -66,6 +70,27 @@ struct Identity {
 
   /// Those of further NICs, as far as there is room. A session tells of the rest.
   std::vector<Address> other_addresses() const {
+    std::vector<Address> others = packed_addresses();
+    if (outside()) others.erase(others.begin());
+    return others;
+  }
+
+  /// Its setting `address`.
+  std::optional<Address> outside() const {
+    const std::vector<Address> packed = packed_addresses();
+    return has_outside != 0 && !packed.empty() ? std::optional(packed.front()) : std::nullopt;
+  }
+
+  /// The process as other sites know it.
+  Identity from_outside() const {
+    Identity far = *this;
+    far.host = outside().value().host;
+    far.has_outside = 0;
+    std::fill(far.host_name.begin() + name().size(), far.host_name.end(), 0);
+    return far;
+  }
+
+  std::vector<Address> packed_addresses() const {
     const size_t start = std::min(name().size() + 1, host_name.size());
     return unpack_hosts({host, port}, std::as_bytes(std::span(host_name)).subspan(start));
   }
@@ -85,7 +110,8 @@ struct Identity {
   std::array<uint8_t, 16> host{};
   uint16_t port = 0;
   uint16_t witness_port = 0;
-  std::array<char, 40> host_name{};  ///< After its final zero come the addresses of further NICs.
+  std::array<char, 39> host_name{};  ///< After its final zero come any outside address, and those of further NICs.
+  uint8_t has_outside = 0;
   uint32_t process = 0;
   Word endpoint{};  ///< Tells the endpoint from an earlier one at its address.
 };
@@ -104,7 +130,7 @@ struct KeyNonce {
 struct Handle {
   using Tag = std::array<std::byte, 16>;
 
-  static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '5'};
+  static constexpr std::array<char, 10> kFormat{'t', 'a', 'k', 'e', 't', 'u', 'r', 'n', 's', '6'};
 
   /// Throws Error(incompatible) for the handle of another transport or release.
   static Handle read(const void* bytes) {
@@ -126,6 +152,14 @@ struct Handle {
     if (equal_in_constant_time(tag, tag_under(user.key))) return nonce.key_under(user.key);
     throw Error(ErrorCode::incompatible, fmt::format("this rank and {} cannot talk, since their keys differ. {}",
                                                      listener.describe(), user.advice()));
+  }
+
+  /// Call it only once listeners_key() has checked the tag.
+  Handle from_outside(const Key& user_key) const {
+    Handle far = *this;
+    far.listener = listener.from_outside();
+    far.tag = far.tag_under(user_key);
+    return far;
   }
 
   Identity listeners_shard() const {

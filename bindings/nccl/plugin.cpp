@@ -28,6 +28,13 @@ Connection& Comm::connection() const {
   return *connection_;
 }
 
+bool Comm::dial(const Handle& handle, TrafficClass traffic_class) {
+  if (connection_) return true;
+  const std::optional<Handle> located = engines_->detector().locate(handle);
+  if (located) connection_ = Connection::connect(engines_->next(true), *located, traffic_class);
+  return located.has_value();
+}
+
 bool Comm::is_established() {
   const bool is_ready = connection().is_established();
   if (is_ready) wait_.reset();
@@ -181,12 +188,8 @@ std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* han
   const auto known = contexts_.find(context);
   const TrafficClass traffic_class = config_.class_of(known != contexts_.end() ? known->second : CommunicatorConfig{});
   lock.unlock();
-  std::unique_ptr<Comm> comm = earlier ? std::move(earlier.mapped()) : nullptr;
-  if (!comm) {
-    const std::shared_ptr<Engines> engines = engines_for(device);
-    comm = std::make_unique<Comm>(engines, Connection::connect(engines->next(true), peer, traffic_class));
-  }
-  if (comm->is_established()) return comm;
+  std::unique_ptr<Comm> comm = earlier ? std::move(earlier.mapped()) : std::make_unique<Comm>(engines_for(device), nullptr);
+  if (comm->dial(peer, traffic_class) && comm->is_established()) return comm;
   const std::lock_guard relock(mutex_);
   connecting_.emplace(name, std::move(comm));
   return nullptr;

@@ -37,6 +37,12 @@ struct Address {
 
 std::string to_string(const Address& address);
 
+/// The way between two endpoints, as one of them has found it.
+struct Sighting {
+  Address address;  ///< It leads to the other.
+  Address seen_as;  ///< The other sees this one's packets come from there. The port need not be one to dial.
+};
+
 /// The endpoint that a sender connects to: an address, or text as Address::resolve() reads it. A name is looked up in
 /// the background, and again whenever the peer is silent, and each of its addresses is tried. So it need not resolve
 /// yet. Text such as "10.0.0.1:7000,10.0.1.1:7000" lists the NICs of one endpoint, which is then reached even if the

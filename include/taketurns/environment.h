@@ -20,6 +20,8 @@ struct JobSettings {
   bool trust_closed_ports = true;
   int shards = 0;
   std::string site;
+  /// Where other sites reach this host, if that is on none of its interfaces. It has no port.
+  std::optional<Address> address;
 };
 
 /// Takes each setting from `given`, by a name such as "nic_rate", or else from its variable, such as

@@ -34,9 +34,10 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
 
   /// Runs an action at once, with sole use of the transport. Throws its Error, or the endpoint's.
   void call(const std::function<void(Transport&)>& action);
-  void introduce(std::string_view addresses) {
-    call([&](Transport&) { monitor_->introduce(addresses); });
-  }
+  /// These are as in GroupEndpoint.
+  void introduce(std::string_view member);
+  void answer_to(std::string_view name);
+  std::optional<Sighting> locate(std::string_view name, const std::vector<Address>& candidates, Duration patience);
   /// Makes the group's Communicator.
   void open(std::shared_ptr<collective::GroupState> group, const GroupOptions& options,
             collective::Communicator::Callbacks callbacks);
@@ -99,6 +100,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   };
 
   std::unique_ptr<collective::Environment> make_environment();
+  std::future<std::vector<Address>> look_up(const std::string& member);
   void start_witness();
   void record_refusal(const Address& peer);
   bool was_refused(const Address& peer, Time since) const;
@@ -116,6 +118,7 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
 
   // These are used only within a call of the reactor.
   Resolver resolver_;
+  std::map<std::string, Address> public_hosts_;  // Where each PublicMember::host has answered.
   const std::unique_ptr<collective::Environment> owned_environment_;
   collective::Environment& environment_ = *owned_environment_;
   ThreadedShardSet shard_set_;

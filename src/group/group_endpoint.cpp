@@ -8,6 +8,7 @@
 #include "group/endpoint_state.h"
 #include "group/host_id.h"
 #include "group/process_record.h"
+#include "membership/public_member.h"
 #include "membership/unreachable.h"
 #include "sockets/route.h"
 #include "sockets/socket_address.h"
@@ -24,6 +25,8 @@ constexpr size_t kMaxRefusals = 4096;
 constexpr Duration kTimeToTell = 100ms;
 /// Waking a thread takes longer than a small operation, so the transport is polled for this long after one begins.
 constexpr Duration kPollTime = 500us;
+/// A handshake and a question take three round trips, which is less than this between any two places on earth.
+constexpr Duration kTimeToLocate = 1s;
 
 /// Zero if the interface states none, as in most virtual machines. Loopback needs no cautious start.
 Rate stated_rate(const EndpointOptions& options) {
@@ -116,8 +119,48 @@ std::unique_ptr<collective::Environment> GroupEndpoint::State::make_environment(
     // NOLINTNEXTLINE(modernize-make-unique): Clang 14 cannot make an aggregate that way.
     return std::unique_ptr<collective::Environment>(
         new collective::Environment{access.transport(), *monitor_, std::bind_front(&State::was_refused, this),
-                                    std::bind_front(&Resolver::look_up, &resolver_)});
+                                    std::bind_front(&State::look_up, this)});
   });
+}
+
+// One that answers nowhere may be behind NAT, and then invites this rank. It is searched for again until it is reached.
+std::future<std::vector<Address>> GroupEndpoint::State::look_up(const std::string& member) {
+  const std::optional<collective::PublicMember> both = collective::PublicMember::in(member);
+  if (!both) return resolver_.look_up(member);
+  const auto result = std::make_shared<std::promise<std::vector<Address>>>();
+  const auto on_end = [this, result, both = *both](const std::optional<Sighting>& found) {
+    if (found) public_hosts_.insert_or_assign(both.host, found->address);
+    result->set_value({found ? found->address : both.outside});
+  };
+  if (const auto known = public_hosts_.find(both->host); known != public_hosts_.end()) {
+    result->set_value({known->second.with_port(both->inside.port)});
+  } else {
+    monitor_->links().locator().locate({both->name, {both->inside, both->outside}, kTimeToLocate, {}, on_end});
+  }
+  return result->get_future();
+}
+
+void GroupEndpoint::State::introduce(std::string_view member) {
+  const std::optional<collective::PublicMember> both = collective::PublicMember::in(member);
+  call([&](Transport&) { monitor_->introduce(both ? both->own : member); });
+}
+
+void GroupEndpoint::State::answer_to(std::string_view name) {
+  call([&](Transport&) { monitor_->links().locator().answer_to(name); });
+}
+
+std::optional<Sighting> GroupEndpoint::State::locate(std::string_view name, const std::vector<Address>& candidates,
+                                                     Duration patience) {
+  const auto result = std::make_shared<std::promise<std::optional<Sighting>>>();
+  std::future<std::optional<Sighting>> found = result->get_future();
+  call([&](Transport&) {
+    monitor_->links().locator().locate({std::string(name), candidates, std::min(patience, kForever), {},
+                                        [result](const auto& sighting) { result->set_value(sighting); }});
+  });
+  while (found.wait_for(kTimeToTell) != std::future_status::ready) {
+    if (const std::optional<Error> error = failure()) throw Error(*error);
+  }
+  return found.get();
 }
 
 // The job runs without a witness too, and a death then shows as a silence.
@@ -166,6 +209,9 @@ Statistics GroupEndpoint::State::statistics() {
 
 void GroupEndpoint::State::open(std::shared_ptr<collective::GroupState> group, const GroupOptions& options,
                                 collective::Communicator::Callbacks callbacks) {
+  for (const std::string& member : options.member_names) introduce(member);
+  if (const auto own = collective::PublicMember::in(options.member_names.empty() ? "" : options.member_names[options.rank]))
+    answer_to(own->name);
   call([&](Transport&) {
     if (monitor_->witness() == nullptr && options.trust_closed_ports && options.members.size() > 1) start_witness();
     for (const Member& member : groups_) {
@@ -174,7 +220,6 @@ void GroupEndpoint::State::open(std::shared_ptr<collective::GroupState> group, c
       if (is_same && options.members.size() > 1 && member.size > 1)
         throw Error(ErrorCode::invalid_argument, fmt::format("a group named \"{}\" is already open", options.name));
     }
-    for (const std::string& member : options.member_names) monitor_->introduce(member);
     groups_.emplace_back(std::move(group), environment_, options, std::move(callbacks));
     monitor_->make_room();
   });
@@ -322,6 +367,14 @@ Address GroupEndpoint::address() const { return state_->address(); }
 int GroupEndpoint::lanes() const { return state_->lanes(); }
 
 void GroupEndpoint::introduce(std::string_view addresses) const { state_->introduce(addresses); }
+void GroupEndpoint::answer_to(std::string_view name) const { state_->answer_to(name); }
+
+std::optional<Sighting> GroupEndpoint::locate(std::string_view name, const std::vector<Address>& candidates,
+                                              Duration patience) const {
+  if (Deliveries::in_callback()) throw Error(ErrorCode::invalid_argument, "a callback cannot wait for a search");
+  return state_->locate(name, candidates, patience);
+}
+
 
 Statistics GroupEndpoint::statistics() const { return state_->statistics(); }
 

@@ -8,6 +8,7 @@
 #include "base/host_and_port.h"
 #include "base/wildcard.h"
 #include "durable/digest.h"
+#include "membership/public_member.h"
 #include "membership/unreachable.h"
 
 namespace taketurns::collective {
@@ -19,15 +20,20 @@ constexpr Duration kLookupInterval = 500ms;
 /// A silent address is tried for this long before the name's next one.
 constexpr Duration kTimeForAnAddress = 1s;
 
+Address identity_of_name(std::string_view host, uint16_t port) {
+  Address identity{.host = {1}, .port = port};  // No host has an address in 100::/64.
+  const uint64_t checksum = extend_crc(0, std::as_bytes(std::span(host)));
+  std::memcpy(&identity.host[sizeof checksum], &checksum, sizeof checksum);
+  return identity;
+}
+
 }  // namespace
 
 Address identity_of(const std::string& member) {
+  if (const std::optional<PublicMember> both = PublicMember::in(member))
+    return identity_of_name(both->host, both->inside.port);
   const HostAndPort parts(member);
-  if (parts.address) return *parts.address;
-  Address identity{.host = {1}, .port = parts.port};  // No host has an address in 100::/64.
-  const uint64_t checksum = extend_crc(0, std::as_bytes(std::span(parts.host)));
-  std::memcpy(&identity.host[sizeof checksum], &checksum, sizeof checksum);
-  return identity;
+  return parts.address ? *parts.address : identity_of_name(parts.host, parts.port);
 }
 
 // All are looked up at once, so that a later outage of the name server harms no first message.
@@ -35,7 +41,7 @@ Directory::Directory(Core& transport, const GroupOptions& options, const Charter
     : transport_(transport), look_up_(std::move(look_up)), members_(options.members) {
   for (int rank = 0; rank < std::ssize(options.member_names); ++rank) {
     const std::string& text = options.member_names[rank];
-    if (!HostAndPort(text).address) names_[rank] = {rank, text};
+    if (PublicMember::in(text) || !HostAndPort(text).address) names_[rank] = {rank, text};
   }
   for (int rank = 0; charter != nullptr && rank < std::ssize(members_); ++rank)
     inherit(rank, charter->members[rank].profile);

@@ -10,7 +10,7 @@
 
 namespace taketurns::collective {
 
-/// Starts Address::resolve_all() without blocking.
+/// Starts Address::resolve_all(), or the search for a PublicMember, without blocking.
 using LookUp = std::function<std::future<std::vector<Address>>(const std::string& name)>;
 
 /// What stands for a member in GroupOptions::members: its address, or for a name one that is made from the text. So all

@@ -24,7 +24,7 @@ constexpr Duration kIdleLife = 60s;
 }  // namespace
 
 PeerLinks::PeerLinks(Core& core, PeerId own, Callbacks callbacks)
-    : core_(core), own_(own), callbacks_(std::move(callbacks)), timer_(core, [this] { serve_all(); }) {
+    : core_(core), own_(own), callbacks_(std::move(callbacks)), timer_(core, [this] { serve_all(); }), locator_(core, own) {
   core.set_note_handlers({std::bind_front(&PeerLinks::on_request, this), std::bind_front(&PeerLinks::on_reply, this)});
 }
 
@@ -124,6 +124,7 @@ void PeerLinks::note_contact(Link& link, const Address& from, bool is_mutual) {
 Blob PeerLinks::on_request(const Address& from, ByteSpan note) {
   const std::optional<NoteHeader> header = take_record<NoteHeader>(note);
   if (!header || header->kind == Kind::misdelivered) return {};
+  if (header->kind == Kind::search) return locator_.on_note(from, false, note);
   if (header->kind == Kind::probe && header->to != own_) {
     Blob reply;
     append_record(reply, NoteHeader{Kind::misdelivered, own_, header->to});
@@ -151,6 +152,7 @@ Blob PeerLinks::on_request(const Address& from, ByteSpan note) {
 void PeerLinks::on_reply(const Address& asked, ByteSpan note) {
   const std::optional<NoteHeader> header = take_record<NoteHeader>(note);
   if (!header || (header->kind == Kind::probe && header->to != own_)) return;
+  if (header->kind == Kind::search) return void(locator_.on_note(asked, true, note));
   if (header->kind == Kind::misdelivered) {
     const auto link = links_.find(header->to);
     if (link != links_.end() && link->second.answered_at == asked) callbacks_.on_replaced(header->to);

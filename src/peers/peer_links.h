@@ -4,6 +4,7 @@
 
 #include "core/core.h"
 #include "peers/deadline_timer.h"
+#include "peers/locator.h"
 #include "peers/message_pipe.h"
 
 namespace taketurns {
@@ -57,6 +58,7 @@ class PeerLinks {
   void persist(PeerId peer, Duration time);
   /// The peers that exchange news with this endpoint.
   std::vector<PeerId> neighbours() const;
+  Locator& locator() { return locator_; }
 
  private:
   struct Link {
@@ -95,6 +97,7 @@ class PeerLinks {
   std::map<PeerId, Link> links_;
   uint64_t highest_piece_ = 0;
   DeadlineTimer timer_;
+  Locator locator_;
 };
 
 }  // namespace taketurns

@@ -18,6 +18,7 @@ struct NoteHeader {
     probe,
     greeting,      // It is for whichever endpoint is at the address.
     misdelivered,  // A reply. The probe was for endpoint `to`, which this is not.
+    search,        // Whereabouts follow. It too is for whichever endpoint is at the address.
   };
 
   Kind kind = Kind::probe;
@@ -34,9 +35,18 @@ struct NoteHeader {
   static void fields(auto& self, auto& codec) {
     codec(self.kind, self.from, self.to, self.hears, self.wants_news, self.wants_call, self.received, self.oldest,
           self.first);
-    codec.require(self.kind <= Kind::misdelivered && self.from != 0 && self.oldest <= self.first &&
+    codec.require(self.kind <= Kind::search && self.from != 0 && self.oldest <= self.first &&
                   self.first < kMaxCount);
   }
+};
+
+/// Asks an endpoint whether it goes by a name. The reply fills in the rest.
+struct Whereabouts {
+  uint64_t name = 0;
+  bool is_here = false;
+  Address asker;  // Where the question came from.
+
+  static void fields(auto& self, auto& codec) { codec(self.name, self.is_here, self.asker); }
 };
 
 struct Piece {

@@ -42,6 +42,11 @@ void parse(const ByteSpan bytes) {
   if (const auto ports = read_offer(bytes); !ports.empty() && !std::ranges::equal(write_offer(ports).bytes, bytes))
     std::abort();
   take_record<PeerNews>(rest = bytes);
+  take_record<Whereabouts>(rest = bytes);
+  try {
+    identity_of(std::string(reinterpret_cast<const char*>(bytes.data()), bytes.size()));
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): this is the right way to fail.
+  }
   if (WitnessHandshake::Greeting greeting; bytes.size() == sizeof greeting) {
     std::memcpy(&greeting, bytes.data(), sizeof greeting);
     if (WitnessHandshake(*make_system_crypto(), {}, {}).read(greeting)) std::abort();

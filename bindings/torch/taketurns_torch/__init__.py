@@ -6,11 +6,12 @@ PyTorch imports this package by itself at start-up, so nothing here may be slow 
 from __future__ import annotations
 
 from collections.abc import Iterator
+from datetime import timedelta
 from typing import Any
 
 from .options import Options
 
-__all__ = ["Options", "declare_burst", "events", "prometheus", "register", "statistics"]
+__all__ = ["Options", "declare_burst", "events", "process_group", "prometheus", "register", "statistics"]
 
 NAME = "taketurns"
 
@@ -32,6 +33,18 @@ def register() -> None:
         dist.Backend.register_backend(NAME, _create, extended_api=True, devices=["cpu"])
         # Naming other devices above would make this their default backend.
         dist.Backend.backend_capability[NAME] = _Devices()
+
+
+def process_group(
+    timeout: timedelta, options: Options | None = None, *, store: Any = None, rank: int = 0, size: int = 1
+) -> Any:
+    """Makes a process group beside the default one, which may be NCCL's, for a coordinator such as torchft.
+
+    Without a store it awaits `reconfigure()`, which needs PyTorch 2.14. With one, its ranks meet there at once.
+    """
+    from .standalone import make_group
+
+    return make_group(timeout, options or Options(), store, rank, size)
 
 
 def declare_burst(size: int, group: Any = None) -> None:

@@ -61,7 +61,7 @@ def address() -> str:
     """What a newcomer needs in order to join through this rank. It holds no secret."""
     first, _, name = _ours(None).address().partition("/")
     others = network.other_addresses(_ours(None).endpoint(), network.host_in(first))
-    return f"{','.join([first, *others])}/{name}/{joining.launch_nonce()}"
+    return f"{network.member([first, *others], joining.public_address())}/{name}/{joining.launch_nonce()}"
 
 
 def join(

@@ -25,6 +25,7 @@ from . import (
     interrupts,
     network,
     objects,
+    public_addresses,
     shims,
     untraced,
     wrappers,
@@ -47,6 +48,7 @@ class _Job:
     options: Options = Options()
     keys: Keys = dataclasses.field(default_factory=Keys)
     warnings: set[str] = dataclasses.field(default_factory=set)
+    public: str | None = None  # This rank's address outside its site.
     world: Callable[[], Any] | None = None  # A weak reference to the default group, which may be another backend's.
 
     def warn_once(self, text: str) -> None:
@@ -90,13 +92,16 @@ def _job_for(is_subgroup: bool, options: Options) -> _Job:
     return _job
 
 
-def _split(options: Options) -> tuple[str, str, dict[str, str], dict[str, str]]:
-    """Returns the key file, the interface, the endpoint's other settings and the group's."""
+def _split(options: Options) -> tuple[str, str, str | None, dict[str, str], dict[str, str]]:
+    """Returns the key file, the interface, the public address, the endpoint's other settings and the group's."""
     settings = options.texts()
     del settings["key_file"]  # The library reads that variable.
     key_file, interface = str(options.key_file or "").strip(), settings.pop("interface")
     group_settings = {name: settings.pop(name) for name in _GROUP_SETTINGS}
-    return key_file, interface, settings, group_settings
+    public = network.host_in(extension.load().stated_address({"address": settings.pop("address")})) or None
+    if public and not network.is_remote(public):
+        interface, public = interface or public, None
+    return key_file, interface, public, settings, group_settings
 
 
 def _load() -> Any:
@@ -128,6 +133,10 @@ def launch_nonce() -> str | None:
     return _job.keys.nonce
 
 
+def public_address() -> str | None:
+    return _job.public
+
+
 def continue_job() -> None:
     """The default group is the next generation of the last one."""
     _job.world = weakref.ref(torch.distributed.group.WORLD)
@@ -136,7 +145,7 @@ def continue_job() -> None:
 def join_running(member: str, name: str, nonce: str, timeout: float, options: Options) -> Any:
     """Returns the carrier of a newcomer's backend, once the group that has this member has grown."""
     job = _job_for(False, options)
-    key_file, interface, settings, group_settings = _split(options)
+    key_file, interface, _, settings, group_settings = _split(options)
     native = _load()
     job.warn_once(job.keys.warning(key_file))
     offer, member = network.approach(interface, member, job.warn_once)
@@ -149,7 +158,7 @@ def join(request: Any, options: Options) -> Any:
     is_subgroup = bool(request.global_ranks_in_group)
     job = _job_for(is_subgroup, options)
     options = options.over(job.options)
-    key_file, interface, settings, group_settings = _split(options)
+    key_file, interface, public, settings, group_settings = _split(options)
 
     native = _load()
     rank, timeout = request.group_rank, request.timeout.total_seconds()
@@ -159,10 +168,10 @@ def join(request: Any, options: Options) -> Any:
     offer = network.offer(interface, request.store, job.warn_once)
     if getattr(request, "enable_reconfigure", False):
         # Its peers may come from any launch, so its key cannot depend on one.
-        offer = network.reachable(offer, request.store)
+        offer = network.reachable(offer, request.store, bool(public))
         endpoint = _lone_endpoint(job.keys.derive(key_file, "reconfigurable"), offer, settings)
         host = offer.hosts[0]
-        own = ",".join([network.with_port(host, endpoint.port), *network.other_addresses(endpoint, host)])
+        own = network.member([network.with_port(host, endpoint.port), *network.other_addresses(endpoint, host)], public)
         return backend_in(
             native.unconfigured(request.group_id, endpoint, rank, len(job_ranks), own, timeout, group_settings)
         )
@@ -197,11 +206,23 @@ def join(request: Any, options: Options) -> Any:
 
     interfaces = network.interfaces_at(host, offer)
     endpoint = native.share_endpoint(key, network.with_port(host, 0), interfaces, settings, local_ranks)
-    others = network.other_addresses(endpoint, host)
-    addresses = rendezvous.exchange([host, endpoint.port, others])
-    members = [
-        ",".join([network.with_port(network.as_seen_from(host, peer), port), *more]) for peer, port, more in addresses
-    ]
+    store_at = offer.store or network.offer_toward_store(request.store).store
+    own = public_addresses.Place(
+        f"{rendezvous.name}/{rank}",
+        machine,
+        host,
+        endpoint.port,
+        network.other_addresses(endpoint, host),
+        None if host == network.LOOPBACK else public or job.public,
+        has_the_store=store_at is not None and not network.is_remote(store_at),
+    )
+    endpoint.answer_to(own.name)
+    places = [public_addresses.Place(*entry) for entry in rendezvous.exchange(own)]
+    publics = [place.public for place in places]
+    if not is_subgroup or native_group() is None:  # Otherwise the default group has found them all.
+        publics = public_addresses.find(endpoint, own, places, store_at, rendezvous.exchange)
+    job.public = publics[rank] or job.public
+    members = [network.member(place.addresses(own), outside) for place, outside in zip(places, publics, strict=True)]
     # One of the first two ranks is right, unless both are claimed twice.
     guard = rendezvous.watch(rendezvous.claims.make_guard) if not is_subgroup and rank < 2 else None
     carrier = native.join(
@@ -226,7 +247,7 @@ def join(request: Any, options: Options) -> Any:
     if guard is not None:
         guard.start(rendezvous.name, group)
     is_first_on_machine = all(card["machine"] != machine for card in cards[:rank])
-    if is_first_on_machine and any(peer != host for peer, *_ in addresses) and not is_subgroup:
+    if is_first_on_machine and any(place.host != host for place in places) and not is_subgroup:
         for text in endpoint.statistics()["warnings"]:
             job.warn_once(text)
     return backend

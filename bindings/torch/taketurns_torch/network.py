@@ -62,13 +62,15 @@ def offer(interfaces: str, store: Any, warn: Callable[[str], None]) -> Offer:
 
 def approach(interfaces: str, member: str, warn: Callable[[str], None]) -> tuple[Offer, str]:
     """Returns a newcomer's offer and the member's list of addresses, so that the first of each can talk."""
-    addresses = sorted(member.split(","), key=lambda each: address_toward(host_in(each)) == LOOPBACK)
+    public, sign, private = member.rpartition("=")
+    addresses = sorted(private.split(","), key=lambda each: address_toward(host_in(each)) == LOOPBACK)
     for first in addresses:
         peer = host_in(first)
         own = offer(interfaces, types.SimpleNamespace(host=peer), warn)
         if hosts := [host for host in own.hosts if kind_of(host) == kind_of(peer)]:
             addresses.remove(first)
-            return own._replace(hosts=hosts), ",".join([first.replace(peer, as_seen_from(hosts[0], peer)), *addresses])
+            listed = ",".join([first.replace(peer, as_seen_from(hosts[0], peer)), *addresses])
+            return own._replace(hosts=hosts), public + sign + listed
     raise ValueError(
         f"taketurns: this process at {own.hosts[0]} and the member at {member} have no address family in common; set "
         "TAKETURNS_INTERFACE to an interface that has one"
@@ -175,10 +177,10 @@ def settle_address(own: Offer, offers: dict[int, Offer], other_machines: list[st
     return proven[0] if proven else address_toward(_first_of(kind, next(iter(firm.values()))))
 
 
-def reachable(own: Offer, store: Any) -> Offer:
+def reachable(own: Offer, store: Any, is_public: bool) -> Offer:
     """For a rank that sees no other's offer. Debian gives a host's own name to loopback, which others cannot reach."""
     name = getattr(_without_prefixes(store), "host", "localhost")
-    if own.named or not _is_loopback(own.hosts[0]) or name in ("localhost", LOOPBACK, "::1"):
+    if own.named or not _is_loopback(own.hosts[0]) or (name in ("localhost", LOOPBACK, "::1") and not is_public):
         return own
     ours = itertools.chain.from_iterable(extension.load().addresses_by_interface().values())
     hosts = [address_toward(_BEYOND_THE_ROUTER), *sorted(ours, key=kind_of)]
@@ -196,6 +198,17 @@ def other_addresses(endpoint: Any, host: str) -> list[str]:
     addresses = [nic["address"] for nic in endpoint.statistics()["nics"]]
     others = [each for each in addresses if each not in (None, with_port(host, endpoint.port))]
     return [re.sub("%.*]", "]", each) for each in others if len(addresses) > 1]
+
+
+def member(addresses: list[str], public: str | None) -> str:
+    """A rank as a group lists it."""
+    return (f"{with_port(public, 0).removesuffix(':0')}=" if public else "") + ",".join(addresses)
+
+
+def is_remote(host: str) -> bool:
+    """Whether the address is none of this machine's."""
+    ours = itertools.chain.from_iterable(extension.load().addresses_by_interface().values())
+    return not _is_loopback(host) and _without_zone(host) not in map(_without_zone, ours)
 
 
 def as_seen_from(own: str, peer: str) -> str:

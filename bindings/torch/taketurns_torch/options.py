@@ -28,6 +28,7 @@ class Options:
     own_class: bool | None = None
     shards: int | None = None
     site: str | None = None  # Any name for this rank's data centre or rack.
+    address: str | None = None  # Where other sites reach this host, if that is on none of its interfaces.
 
     def over(self, inherited: Options) -> Options:
         """These options, with those that they do not name taken from `inherited`."""

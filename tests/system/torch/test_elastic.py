@@ -16,6 +16,7 @@ from pathlib import Path
 
 import pytest
 import ranks
+import taketurns_torch
 import torch
 import torch.distributed as dist
 from taketurns_torch import Options, elastic
@@ -290,6 +291,35 @@ def return_after_a_merge():
 @needs("_reconfigure")
 def test_a_rank_may_come_back_after_the_others_have_joined_spares():
     ranks.run(return_after_a_merge, 8)
+
+
+def use_groups_beside_the_default_one(has_a_store):
+    dist.init_process_group("gloo")
+    rank, store, timeout = dist.get_rank(), dist.distributed_c10d._get_default_store(), timedelta(seconds=60)
+    descriptors = []
+    for number in range(3):
+        if has_a_store:  # torchft makes it on a thread.
+            arguments = {"store": dist.PrefixStore(str(number), store), "rank": 1 - rank, "size": 2}
+            group = ThreadPoolExecutor().submit(taketurns_torch.process_group, timeout, **arguments).result()
+        else:
+            group, handles = taketurns_torch.process_group(timeout), [None, None]
+            dist.all_gather_object(handles, group.get_reconfigure_handle())
+            dist._reconfigure(number + 1, handles[::-1], group=group).wait()
+        assert (group.rank(), group.size()) == (1 - rank, 2)
+        group.allreduce([total := torch.full([100_000], rank + 1.0)]).wait()
+        assert total.eq(3).all() and taketurns_torch.statistics(group)["flows"]
+        dist.barrier()
+        group.abort()
+        del group
+        gc.collect()
+        descriptors.append(len(os.listdir("/proc/self/fd")))
+    assert descriptors[2] <= descriptors[1]
+    dist.destroy_process_group()
+
+
+@pytest.mark.parametrize("has_a_store", [True, pytest.param(False, marks=needs("_reconfigure"))])
+def test_a_coordinator_can_make_and_drop_groups_beside_the_default_one(has_a_store):
+    ranks.run(use_groups_beside_the_default_one, 2, has_a_store)
 
 
 def reconfigure_in_halves():

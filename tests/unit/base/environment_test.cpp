@@ -50,6 +50,14 @@ TEST(Environment, AGivenSettingComesBeforeItsVariable) {
   EXPECT_EQ(job.silence, JobSettings().silence);
 }
 
+TEST(Environment, AnAddressIsOneNumericHost) {
+  const auto address = [](const std::string& text) { return read_job_settings({{"address", text}}).address.value(); };
+  EXPECT_EQ(to_string(address("198.18.0.1")), "198.18.0.1:0");
+  EXPECT_EQ(address("2001:db8::1"), address("[2001:db8::1]"));
+  for (const char* text : {"198.18.0.1:7000", "[2001:db8::1]:7000", "gpu7", "0.0.0.0", "198.18.0.1,198.18.0.2"})
+    EXPECT_THROW(address(text), Error) << text;
+}
+
 TEST(Environment, LaunchersSayHowManyRanksAHostHas) {
   const auto count = [](std::initializer_list<std::string> variables) {
     return under(variables, launched_local_processes);

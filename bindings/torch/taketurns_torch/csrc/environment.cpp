@@ -34,6 +34,10 @@ void bind_environment(py::module_& module) {
       .def("derive", [](const UserKey& self, const std::string& label) { return self.key.derive(label).to_text(); });
   module.def("find_user_key",
              [](const std::string& file) { return or_value_error([&] { return find_user_key(file); }); });
+  module.def("stated_address", [](const Texts& texts) {
+    const std::optional<Address> address = settings_from(texts).address;
+    return address ? to_string(*address) : "";
+  });
   module.def("launched_local_processes", [] { return or_value_error(launched_local_processes); });
   module.def("nccl_interface_list", [] { return or_value_error(nccl_interface_list); });
   module.def("nccl_interfaces", [] {

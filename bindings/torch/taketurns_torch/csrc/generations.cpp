@@ -6,7 +6,6 @@
 #include <random>
 
 #include "backend.h"
-#include "host.h"
 #include "leaving.h"
 
 namespace taketurns::pytorch {
@@ -83,8 +82,8 @@ Backend::Result Backend::reconfigure(const c10d::ReconfigureOptions& request) {
   options.all_listening = false;  // A slow rank has the whole timeout to get here.
   options.job_ranks.clear();
   options.members.clear();
-  for (const std::string& handle : handles)
-    options.members.push_back(introduced(*reconfigurable_endpoint_, handle.substr(0, handle.find('/'))));
+  options.member_names.clear();
+  for (const std::string& handle : handles) options.member_names.push_back(handle.substr(0, handle.find('/')));
 
   const Duration timeout = group_->timeout();
   group_->abort("it is being reconfigured");

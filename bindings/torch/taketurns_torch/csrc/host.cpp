@@ -68,11 +68,4 @@ std::vector<std::pair<std::string, std::string>> connections_to_port(uint16_t po
   return found;
 }
 
-Address introduced(const GroupEndpoint& endpoint, const std::string& addresses) {
-  const size_t comma = addresses.find(',');
-  const Address first = Address::resolve(addresses.substr(0, comma));
-  if (comma != std::string::npos) endpoint.introduce(addresses);
-  return first;
-}
-
 }  // namespace taketurns::pytorch

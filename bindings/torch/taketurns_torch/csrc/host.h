@@ -1,8 +1,6 @@
 // What Python's socket module cannot tell of this host. Addresses are numeric, with the zone of a link-local one.
 #pragma once
 
-#include <taketurns/group.h>
-
 #include <cstdint>
 #include <map>
 #include <string>
@@ -14,8 +12,5 @@ namespace taketurns::pytorch {
 std::map<std::string, std::vector<std::string>> addresses_by_interface();
 /// The near and far ends of each connection that this process has open to that port, on whatever host.
 std::vector<std::pair<std::string, std::string>> connections_to_port(uint16_t port);
-
-/// Returns the first of a member's addresses, which have commas between them, and tells the endpoint of any others.
-Address introduced(const GroupEndpoint& endpoint, const std::string& addresses);
 
 }  // namespace taketurns::pytorch

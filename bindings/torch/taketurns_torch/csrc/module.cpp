@@ -88,7 +88,7 @@ std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoi
                               int rank, const std::vector<std::string>& members, std::vector<int> job_ranks,
                               double timeout, const Texts& texts) {
   GroupOptions options{.rank = rank, .name = name, .timeout = from_seconds(timeout), .job_ranks = std::move(job_ranks)};
-  for (const std::string& member : members) options.members.push_back(introduced(*endpoint, member));
+  options.member_names = members;
   apply_settings(texts, options);
   return std::make_unique<Carrier>("taketurns " + name, c10::make_intrusive<Backend>(id, std::move(endpoint), options));
 }
@@ -142,6 +142,16 @@ std::string address_of(SharedGroup& shared) {
 std::tuple<uint64_t, std::vector<int>> generation_of(SharedGroup& shared) {
   return read_group(shared,
                     [&](Group& group) { return std::tuple(group.generation(), group.change().previous_ranks); });
+}
+
+/// Returns the candidate that leads to the named endpoint, and the address that this one has there.
+std::optional<std::pair<std::string, std::string>> locate(const GroupEndpoint& endpoint, const std::string& name,
+                                                          const std::vector<std::string>& candidates, double patience) {
+  std::vector<Address> addresses(candidates.size());
+  std::ranges::transform(candidates, addresses.begin(), Address::resolve);
+  const std::optional<Sighting> found = endpoint.locate(name, addresses, from_seconds(patience));
+  if (!found) return std::nullopt;
+  return std::pair(candidates[std::ranges::find(addresses, found->address) - addresses.begin()], to_string(found->seen_as));
 }
 
 int newcomers_waiting(SharedGroup& shared) { return read_group(shared, std::mem_fn(&Group::newcomers_waiting)); }
@@ -225,6 +235,8 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
           without_gil);
   py::class_<GroupEndpoint, std::shared_ptr<GroupEndpoint>>(module, "Endpoint", py::module_local())
       .def_property_readonly("port", [](const GroupEndpoint& endpoint) { return endpoint.address().port; })
+      .def("answer_to", &GroupEndpoint::answer_to, without_gil)
+      .def("locate", locate, without_gil)
       .def_property_readonly("lanes", &GroupEndpoint::lanes)
       .def("declare_burst", [](const GroupEndpoint& endpoint, int64_t size) { endpoint.declare_burst(Bytes(size)); })
       .def("statistics", [](const GroupEndpoint& endpoint) { return ToPython()(to_record(endpoint.statistics())); })

@@ -17,10 +17,12 @@ GroupOptions restricted(const GroupOptions& whole, const std::vector<int>& ranks
   GroupOptions part = whole;
   part.rank = static_cast<int>(std::ranges::find(ranks, whole.rank) - ranks.begin());
   part.members.clear();
+  part.member_names.clear();
   part.job_ranks.clear();
   for (const int rank : ranks) {
     TORCH_CHECK(rank >= 0 && rank < std::ssize(whole.members), "taketurns: the group has no rank ", rank);
-    part.members.push_back(whole.members[rank]);
+    whole.member_names.empty() ? part.members.push_back(whole.members[rank])
+                               : part.member_names.push_back(whole.member_names[rank]);
     part.job_ranks.push_back(whole.job_ranks.empty() ? rank : whole.job_ranks[rank]);
   }
   part.all_listening = false;  // A slow rank has the whole timeout to get here.
