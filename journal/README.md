@@ -116,6 +116,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [groups-at-the-edges](groups-at-the-edges.md) | Average without overflow, and let a rank exit once it has done its part. | Stands |
 | [one-failure-detector](one-failure-detector.md) | Probe peers from one monitor for each endpoint, and address groups by seats. | Stands |
 | [shrinking](shrinking.md) | Agree on a group's next generation by Paxos over the detector's connections. | Stands |
+| [public-addresses](public-addresses.md) | Ask at a member's private and public address which leads to it, and let the answers show the public ones. | Stands |
 | [who-goes-on](who-goes-on.md) | Obey a coordinator, and let a program name the rank whose side goes on. | Stands |
 | [last-calls](last-calls.md) | End the waits that a change dooms by announcing each rank's last call. | Stands |
 | [waits-and-failures-that-stay](waits-and-failures-that-stay.md) | Keep the waits and failures of groups whose fixes would break a right program. | Stands |

@@ -188,7 +188,8 @@ std::unique_ptr<Comm> Plugin::connect(void* context, int device, const void* han
   const auto known = contexts_.find(context);
   const TrafficClass traffic_class = config_.class_of(known != contexts_.end() ? known->second : CommunicatorConfig{});
   lock.unlock();
-  std::unique_ptr<Comm> comm = earlier ? std::move(earlier.mapped()) : std::make_unique<Comm>(engines_for(device), nullptr);
+  std::unique_ptr<Comm> comm =
+      earlier ? std::move(earlier.mapped()) : std::make_unique<Comm>(engines_for(device), nullptr);
   if (comm->dial(peer, traffic_class) && comm->is_established()) return comm;
   const std::lock_guard relock(mutex_);
   connecting_.emplace(name, std::move(comm));

@@ -21,7 +21,8 @@ class Comm {
 
   Connection& connection() const;
   /// Until it is, the status files show that this process waits.
-  /// Makes a sender's connection, unless the way to its listener is still being searched for. Returns whether it has one.
+  /// Makes a sender's connection, unless the way to its listener is still being searched for. Returns whether it has
+  /// one.
   bool dial(const Handle& handle, TrafficClass traffic_class);
   bool is_established();
   /// For a listener: its receiver, or null if no sender has come yet.

@@ -10,8 +10,8 @@
 #include <utility>
 
 #include "base/diagnostics.h"
-#include "base/text.h"
 #include "base/host_and_port.h"
+#include "base/text.h"
 #include "base/variables.h"
 #include "base/wildcard.h"
 

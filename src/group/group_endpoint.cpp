@@ -154,8 +154,10 @@ std::optional<Sighting> GroupEndpoint::State::locate(std::string_view name, cons
   const auto result = std::make_shared<std::promise<std::optional<Sighting>>>();
   std::future<std::optional<Sighting>> found = result->get_future();
   call([&](Transport&) {
-    monitor_->links().locator().locate({std::string(name), candidates, std::min(patience, kForever), {},
-                                        [result](const auto& sighting) { result->set_value(sighting); }});
+    monitor_->links().locator().locate(
+        {std::string(name), candidates, std::min(patience, kForever), {}, [result](const auto& sighting) {
+           result->set_value(sighting);
+         }});
   });
   while (found.wait_for(kTimeToTell) != std::future_status::ready) {
     if (const std::optional<Error> error = failure()) throw Error(*error);
@@ -210,7 +212,8 @@ Statistics GroupEndpoint::State::statistics() {
 void GroupEndpoint::State::open(std::shared_ptr<collective::GroupState> group, const GroupOptions& options,
                                 collective::Communicator::Callbacks callbacks) {
   for (const std::string& member : options.member_names) introduce(member);
-  if (const auto own = collective::PublicMember::in(options.member_names.empty() ? "" : options.member_names[options.rank]))
+  if (const auto own =
+          collective::PublicMember::in(options.member_names.empty() ? "" : options.member_names[options.rank]))
     answer_to(own->name);
   call([&](Transport&) {
     if (monitor_->witness() == nullptr && options.trust_closed_ports && options.members.size() > 1) start_witness();
@@ -374,7 +377,6 @@ std::optional<Sighting> GroupEndpoint::locate(std::string_view name, const std::
   if (Deliveries::in_callback()) throw Error(ErrorCode::invalid_argument, "a callback cannot wait for a search");
   return state_->locate(name, candidates, patience);
 }
-
 
 Statistics GroupEndpoint::statistics() const { return state_->statistics(); }
 

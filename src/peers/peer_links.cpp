@@ -24,7 +24,11 @@ constexpr Duration kIdleLife = 60s;
 }  // namespace
 
 PeerLinks::PeerLinks(Core& core, PeerId own, Callbacks callbacks)
-    : core_(core), own_(own), callbacks_(std::move(callbacks)), timer_(core, [this] { serve_all(); }), locator_(core, own) {
+    : core_(core),
+      own_(own),
+      callbacks_(std::move(callbacks)),
+      timer_(core, [this] { serve_all(); }),
+      locator_(core, own) {
   core.set_note_handlers({std::bind_front(&PeerLinks::on_request, this), std::bind_front(&PeerLinks::on_reply, this)});
 }
 

@@ -35,8 +35,7 @@ struct NoteHeader {
   static void fields(auto& self, auto& codec) {
     codec(self.kind, self.from, self.to, self.hears, self.wants_news, self.wants_call, self.received, self.oldest,
           self.first);
-    codec.require(self.kind <= Kind::search && self.from != 0 && self.oldest <= self.first &&
-                  self.first < kMaxCount);
+    codec.require(self.kind <= Kind::search && self.from != 0 && self.oldest <= self.first && self.first < kMaxCount);
   }
 };
 

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 from . import network
 
+_TIME_WITHIN_A_SITE = 0.5
 _TIME_TO_FIND_THE_HUB = 3.0
 _TIME_FOR_ANOTHER = 1.0  # It may be behind NAT that lets nothing in.
 _MAX_OTHERS = 3
@@ -47,9 +48,11 @@ def find(
 
     hubs_public = seen_as = None
     if own.name in public and own.name != hub.name:
-        outside = [network.with_port(host, hub.port) for host in (hub.public, store) if host and network.is_remote(host)]
         inside = hub.addresses(own)
-        if found := endpoint.locate(hub.name, list(dict.fromkeys(inside + outside)), _TIME_TO_FIND_THE_HUB):
+        outside = [network.with_port(host, hub.port) for host in (hub.public, store) if host and network.is_remote(host)]
+        # The store may be on a network that the job is to keep off.
+        found = endpoint.locate(hub.name, inside, _TIME_WITHIN_A_SITE)
+        if found := found or endpoint.locate(hub.name, list(dict.fromkeys(inside + outside)), _TIME_TO_FIND_THE_HUB):
             hubs_public = None if found[0] in inside else network.host_in(found[0])
             seen_as = _if_translated(found[1])
     distant = []

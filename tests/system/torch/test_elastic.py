@@ -322,6 +322,14 @@ def test_a_coordinator_can_make_and_drop_groups_beside_the_default_one(has_a_sto
     ranks.run(use_groups_beside_the_default_one, 2, has_a_store)
 
 
+@needs("_reconfigure")
+@pytest.mark.parametrize("name", ["coordinator-cannot-reconfigure-a-survivor", "replica-does-not-return-under-torchft"])
+def test_replicas_at_two_sites_outlive_each_other(name):
+    """These reproducers need a later PyTorch than the others."""
+    variables = {"TORCH_PYTHON": sys.executable, "TAKETURNS": str(Path(sys.executable).with_name("taketurns"))}
+    subprocess.run(Path(__file__).parents[2] / f"reproducers/torch/{name}.sh", env=variables | os.environ, check=True)
+
+
 def reconfigure_in_halves():
     rank, _, goes_on = start_reconfigurable(4)
     dist.barrier(dist.new_group())

@@ -151,7 +151,8 @@ std::optional<std::pair<std::string, std::string>> locate(const GroupEndpoint& e
   std::ranges::transform(candidates, addresses.begin(), Address::resolve);
   const std::optional<Sighting> found = endpoint.locate(name, addresses, from_seconds(patience));
   if (!found) return std::nullopt;
-  return std::pair(candidates[std::ranges::find(addresses, found->address) - addresses.begin()], to_string(found->seen_as));
+  return std::pair(candidates[std::ranges::find(addresses, found->address) - addresses.begin()],
+                   to_string(found->seen_as));
 }
 
 int newcomers_waiting(SharedGroup& shared) { return read_group(shared, std::mem_fn(&Group::newcomers_waiting)); }
