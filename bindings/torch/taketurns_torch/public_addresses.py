@@ -49,7 +49,8 @@ def find(
     hubs_public = seen_as = None
     if own.name in public and own.name != hub.name:
         inside = hub.addresses(own)
-        outside = [network.with_port(host, hub.port) for host in (hub.public, store) if host and network.is_remote(host)]
+        hosts = [host for host in (hub.public, store) if host and network.is_remote(host)]
+        outside = [network.with_port(host, hub.port) for host in hosts]
         # The store may be on a network that the job is to keep off.
         found = endpoint.locate(hub.name, inside, _TIME_WITHIN_A_SITE)
         if found := found or endpoint.locate(hub.name, list(dict.fromkeys(inside + outside)), _TIME_TO_FIND_THE_HUB):

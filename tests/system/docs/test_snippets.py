@@ -80,6 +80,7 @@ def test_every_snippet_in_a_programming_language_has_a_test():
         "python": 4,
         "pytorch": 2,
         "shrinking": 3,
+        "sites": 1,
     }
     assert {page: count for page, count in counts.items() if count} == tested
 

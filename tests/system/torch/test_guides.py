@@ -10,9 +10,11 @@ import sys
 import time
 from datetime import timedelta
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import ranks
+import taketurns_torch
 import torch
 import torch.distributed as dist
 from torch import nn
@@ -159,3 +161,18 @@ def pause_between_two_steps():
 
 def test_the_recipe_goes_on_with_all_ranks_after_a_pause_that_has_ended():
     ranks.run(pause_between_two_steps, 3, TAKETURNS_SILENCE="8s")
+
+
+def wrap_for_torchft():
+    dist.init_process_group("gloo")
+    base = type("ProcessGroupWrapper", (), {"_timeout": timedelta(seconds=60)})
+    torchft = SimpleNamespace(process_group=SimpleNamespace(ProcessGroupWrapper=base))
+    exec(*snippets("sites.md"), names := {"torchft": torchft, "taketurns_torch": taketurns_torch})
+    group = names["BetweenSites"]()._create_pg(dist.distributed_c10d._get_default_store(), dist.get_rank(), 2)
+    group.allreduce([total := torch.ones(1)]).wait()
+    assert total == 2
+    dist.destroy_process_group()
+
+
+def test_the_wrapper_for_an_earlier_torchft():
+    ranks.run(wrap_for_torchft, 2)
