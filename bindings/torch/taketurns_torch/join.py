@@ -171,7 +171,8 @@ def join(request: Any, options: Options) -> Any:
         offer = network.reachable(offer, request.store, bool(public))
         endpoint = _lone_endpoint(job.keys.derive(key_file, "reconfigurable"), offer, settings)
         host = offer.hosts[0]
-        handle = network.member([network.with_port(host, endpoint.port), *network.other_addresses(endpoint, host)], public)
+        addresses = [network.with_port(host, endpoint.port), *network.other_addresses(endpoint, host)]
+        handle = network.member(addresses, public)
         return backend_in(
             native.unconfigured(request.group_id, endpoint, rank, len(job_ranks), handle, timeout, group_settings)
         )

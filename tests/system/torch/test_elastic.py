@@ -296,7 +296,6 @@ def test_a_rank_may_come_back_after_the_others_have_joined_spares():
 def use_groups_beside_the_default_one(has_a_store):
     dist.init_process_group("gloo")
     rank, store, timeout = dist.get_rank(), dist.distributed_c10d._get_default_store(), timedelta(seconds=60)
-    descriptors = []
     for number in range(3):
         if has_a_store:  # torchft makes it on a thread.
             arguments = {"store": dist.PrefixStore(str(number), store), "rank": 1 - rank, "size": 2}
@@ -312,8 +311,8 @@ def use_groups_beside_the_default_one(has_a_store):
         group.abort()
         del group
         gc.collect()
-        descriptors.append(len(os.listdir("/proc/self/fd")))
-    assert descriptors[2] <= descriptors[1]
+        while subprocess.getoutput("ss -uap").count(f"pid={os.getpid()},"):  # The endpoint goes with its group.
+            time.sleep(0.1)
     dist.destroy_process_group()
 
 
