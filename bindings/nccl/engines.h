@@ -21,6 +21,7 @@ class Engines {
   Engine& next(bool is_sender);
   /// As Transport::set_computing().
   void set_computing(bool is_computing);
+  Detector& detector() { return *detector_; }
   /// Waits until no connection is lingering. Those that are still open take it that the process is exiting.
   void drain();
 

@@ -2,7 +2,7 @@
 
 ## The next control law
 
-[next-law.patch](next-law.patch) replaces release 0.5's law, its guard and their estimators, with the tests and the manual's page. It also holds [the hints](../hints.md) by which a job says that it computes. Apply it with `git apply --3way journal/unfinished/next-law.patch`.
+The next law replaces release 0.5's law, its guard and their estimators, with the tests and the manual's page. It also holds [the hints](../hints.md) by which a job says that it computes. Apply it with `git apply --3way journal/unfinished/next-law.patch`.
 It is not the default because it fails its gate: all tests pass, no row of the scorecard is slower by over 0.03, and none has more late bursts. **On real sockets it is also worse than release 0.5 in cases that no test plays.**
 Read [the loop](../the-loop.md), [wide jobs](../wide-jobs.md), [the test for TCP](../hard-drain-test.md), [sharing a policer](../sharing-a-policer.md) and [the runs between machines](../law-between-machines.md) first.
 
