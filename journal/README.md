@@ -141,6 +141,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [status](status.md) | Have each process write its activity to a folder, and judge the files with pure functions. | Stands |
 | [record-of-waits](record-of-waits.md) | Record whom each rank waits for, and let `status` and the alerts judge the same facts. | Stands |
 | [pytorch-backend](pytorch-backend.md) | Separate copying a result back from running the caller's callbacks. | Stands |
+| [device-tensors](device-tensors.md) | Let the group ask for each chunk of a device's tensor, and end a call when its copies have ended. | Stands |
 | [handlers-and-pairing](handlers-and-pairing.md) | Run signal handlers after a wait, and pair collectives by their calls, with labels. | Stands |
 | [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Its keys are replaced by users-key, and its staging by nccl-speed |
 | [nccl-speed](nccl-speed.md) | Receive in place, serve between NCCL's steps, and give each direction a shard. | Stands |

@@ -69,6 +69,17 @@ size_t least_segments(const Plan& plan, size_t blocks) {
   return divide_up(largest, kChunkSize);
 }
 
+/// A batch of an all-reduce has no result before half of its time. With two ranks, a Staging as slow as the link then
+/// adds half. So there are up to four, if each lasts for many hops at the fastest that the NICs could be.
+size_t batches_for_two_ranks(size_t size, const Topology& topology) {
+  constexpr size_t kBatches = 4;
+  constexpr size_t kLeastHops = 16;
+  constexpr size_t kLeastBytes = 4'000'000;
+  const PathModel fastest{topology.crossing().round_trip,
+                          std::max(topology.stated_megabits(), kNominalPath.megabits_per_second)};
+  return std::clamp<size_t>(size / std::max<size_t>(kLeastBytes, kLeastHops * fastest.bytes_per_hop()), 1, kBatches);
+}
+
 /// Smaller sites get further levels with a single member.
 std::vector<Nesting> nest_sites(const Topology& topology, size_t size, const PathModel& path, bool is_gather) {
   std::vector<Nesting> sites;
@@ -144,6 +155,8 @@ GridRoute choose_route(const Plan& plan, const Topology& topology) {
     shape.has_gateways = !route.is_ring[0] && topology.suits_gateways(plan.megabits);
   }
   route.batch = kWindowBetweenHosts * topology.crossing().window_factor();
+  if (topology.size() == 2 && !shape.has_owners)
+    route.batch = std::min(route.batch, divide_up(route.segments, batches_for_two_ranks(size, topology)));
   // A window leaves its site only in its ring's last hop.
   route.window = topology.has_sites() ? busy_window
                  : starts_with_ring   ? std::max(route.batch / per_host, kSegmentsForOverlap)
