@@ -226,7 +226,9 @@ def train_with_ddp():
 
         def sum_the_rest(_):
             dist.all_reduce(total := second.clone())
-            delay(0.01) if total.device.type == DEVICE else None
+            if not total.is_cpu:
+                assert module.current_device() == total.device.index
+                delay(0.01)
             second.copy_(total)
             return bucket.buffer()
 
