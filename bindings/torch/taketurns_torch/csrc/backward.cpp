@@ -18,7 +18,7 @@ class PassHints final : public Copier::Job {
     if (std::exchange(has_ended_, has_ended_ || !is_computing)) return;
     if (!device_ && mirror != nullptr) device_ = mirror->device();
     if (!device_) return tell(is_computing);
-    due_.emplace_back(c10::Event(device_->type()), is_computing).first.record(current_stream(*device_));
+    due_.emplace_back(end_of(current_stream(*device_)), is_computing);
     Copier::of(*device_).wake(*this);
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the endpoint or the device has stopped, and the
                                      // next call reports that.

@@ -3,6 +3,7 @@
 #include <ATen/core/LegacyTypeDispatch.h>
 #include <ATen/core/Tensor.h>
 #include <ATen/ops/from_blob.h>
+#include <c10/core/DeviceGuard.h>
 #include <c10/core/StreamGuard.h>
 #include <sys/prctl.h>
 #include <taketurns/units.h>
@@ -35,6 +36,13 @@ c10::Stream side_stream(c10::Device device) {
 
 c10::Stream current_stream(c10::Device device) {
   return c10::impl::getDeviceGuardImpl(device.type())->getStream(device);
+}
+
+c10::Event end_of(const c10::Stream& stream) {
+  const c10::DeviceGuard guard(stream.device());
+  c10::Event end(stream.device_type());
+  end.record(stream);
+  return end;
 }
 
 Copier& Copier::of(c10::Device device) {

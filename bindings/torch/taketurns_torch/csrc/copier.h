@@ -17,6 +17,9 @@
 namespace taketurns::pytorch {
 
 c10::Stream current_stream(c10::Device device);
+/// An event behind all that the stream has been given. Free it on the Copier's thread, if that can be: CUDA sets up the
+/// current device of any thread that does.
+c10::Event end_of(const c10::Stream& stream);
 
 /// Its streams never wait for another. So a caller's stream that is late holds up only its own calls, and a call that
 /// fails is soon rid of its copies. Events call nobody back, so the thread polls them.

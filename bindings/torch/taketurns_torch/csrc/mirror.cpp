@@ -130,8 +130,11 @@ bool Mirror::advance() {
   const uint64_t before = loaded_;
   bool has_moved = false;
   try {
-    if (before == 0 && !start_.query()) return false;
-    if (before == 0) loaded_ = 1;
+    if (before == 0) {
+      if (!start_.query()) return false;
+      start_ = c10::Event(device().type());
+      loaded_ = 1;
+    }
     for (const Direction direction : {Copier::kToHost, Copier::kToDevice}) {
       while (land(direction)) has_moved = true;
       while (launch(direction)) has_moved = true;

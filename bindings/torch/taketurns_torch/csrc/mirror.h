@@ -33,7 +33,7 @@ class Mirror final : public Staging, public Copier::Job {
   /// The device's address for one of those. Any other is returned as it is.
   const std::byte* home_of(const std::byte* address) const;
   /// Call it when the caller's stream has been given all that must come before the copies.
-  void mark_start() { start_.record(home_stream_); }
+  void mark_start() { start_ = end_of(home_stream_); }
   /// Begins to copy for the call that ends with this operation, unless that fails. It may report a fault of the device.
   void run(Operation last, std::function<void(const std::string&)> on_fault);
 
