@@ -35,6 +35,7 @@ Hints wait for an event too, or a pass would stop counting as computing when the
 | 4, on a busy machine | 1.01 | | | 1.15 | 1.09 |
 | 2, on a busy machine, whose CPU sums were 10% to 40% slow | 1.57 | | | 1.32 | 1.04 |
 | 2, with up to four batches | 1.56 | 1.29 | 1.16 | 1.14 | 1.13 |
+| The same again, under the new law | 1.50 | 1.25 | 1.12 | 1.17 | 1.16 |
 
 I first took the order of the copies for the cause of the 1.5. No order helps. A plan reduces a batch of up to 32 MB before it gathers any, so two ranks have no result for half of the call, and then need the whole time to store them.
 So sums between two ranks now have up to four batches, of at least 4 MB and 16 hops. Ranks must agree on that, so it holds on the CPU too.
