@@ -2,6 +2,8 @@
 
 namespace taketurns {
 namespace {
+constexpr double kSlowDrains = 3;
+constexpr double kSlowPart = 0.4;
 
 // A first proof earns this much credit. A competing flow's drains are less patient, so each that fails earns less.
 constexpr double kProof = 0.9;
@@ -63,8 +65,10 @@ void Contest::on_timing(const FlowSample& flow, LawView law) {
   if ((drain_.is_overdue() || law.trunks > 1) && overflows_.is_nearly_full(law)) count_overflow();
   if (std::exchange(is_opening_, false) && has_missed_the_end()) credit_ = 0;
   const Drain::Stance stance{competes(), is_among_claims(), overflows_.is_calm(), trust_};
-  if (const auto drain = drain_.on_timing(law, stance))
+  if (const auto drain = drain_.on_timing(law, stance)) {
     drain->is_held ? on_held(drain->residue) : on_emptied(drain->residue);
+    if (!drain->is_held) count_slow_drain(drain->was_slow);
+  }
   look_for_route(periods);
   const bool claims = competes() && !drain_.is_draining();
   claim_.on_timing(law, busy_flows_, claims, flow.share.burst ? flow.share.burst->fraction() : 0.5);
@@ -96,6 +100,14 @@ void Contest::on_held(Seconds residue) {
     return;
   }
   trust_ *= kTrustKept;
+  convict();
+}
+
+void Contest::count_slow_drain(bool was_slow) {
+  const bool counts = was_slow && law_.is_fast() && !competes() && !has_own_class_ && throughput_.mean() * busy_flows_ < law_.peak * kSlowPart;
+  slow_drains_ = counts ? slow_drains_ + 1 : slow_drains_ / 2;
+  if (slow_drains_ < kSlowDrains) return;
+  slow_drains_ = 0;
   convict();
 }
 

@@ -40,6 +40,7 @@ class Contest {
  private:
   void on_emptied(Seconds residue);
   void on_held(Seconds residue);
+  void count_slow_drain(bool was_slow);
   void count_overflow();
   void convict();
   void look_for_route(double periods);
@@ -61,6 +62,7 @@ class Contest {
 
   double credit_ = 0;        // Each proof of other traffic adds to it, and each drain that succeeds takes from it.
   bool is_opening_ = false;  // No timing has come since a pause of a round trip.
+  double slow_drains_ = 0;
   bool has_competed_ = false;
   bool has_had_calm_burst_ = false;
   double trust_ = 0;  // See Drain::Stance.

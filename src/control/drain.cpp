@@ -2,6 +2,8 @@
 
 namespace taketurns {
 namespace {
+constexpr double kSlowTrips = 3;
+constexpr double kSlowFrom = 2;
 
 // The period is the longer of so many quiet levels and so many empty round trips. With less, drains cost the turns.
 constexpr double kPeriodInLevels = 95;
@@ -120,7 +122,7 @@ void Drain::wait(const LawView& law) {
   is_draining_ = true;
   is_due_ = phase_ >= (stance_.competes ? 0.5 : 1);
   if (is_due_) phase_ = 0;
-  trips_ = 0;
+  trips_ = falling_trips_ = 0;
   top_ = std::max(top_, law.queue);
   least_ = step_from_ = law.queue;
   has_fallen_ = false;
@@ -160,8 +162,9 @@ bool Drain::goes_on(const LawView& law) {
     const Seconds slower = stance_.is_calm && !stance_.competes ? period(law) / 2 : Seconds{};
     waits_from_ = std::max(waits_from_, law.sent + to_duration(slower));
   }
-  if (law.least < std::max(short_queue(law), (stance_.competes ? kDeepFallOfClaim : kDeepFall) * top_))
-    emptied_ = std::min(emptied_, law.now);
+  const Seconds low = std::max(short_queue(law), (stance_.competes ? kDeepFallOfClaim : kDeepFall) * top_);
+  if (emptied_ == kNever) falling_trips_ = law.least > kSlowFrom * low ? 0 : falling_trips_ + law.elapsed / law.trip;
+  if (law.least < low) emptied_ = std::min(emptied_, law.now);
   const bool waits = law.sent - to_duration(law.trip) <= waits_from_;
   if (emptied_ == kNever) return waits;
   if (stance_.is_among_claims && waits && least_ > short_queue(law)) emptied_ = law.now;
@@ -172,7 +175,7 @@ std::optional<Drain::Result> Drain::conclude(const LawView& law) {
   const double phase = phase_;
   const bool has_waited = phase >= patience(law);
   end(law.now);
-  if (emptied_ != kNever) return Result{.residue = least_};
+  if (emptied_ != kNever) return Result{.was_slow = falling_trips_ > kSlowTrips, .residue = least_};
   if (!is_due_) {
     phase_ = phase;
     return std::nullopt;

@@ -23,6 +23,7 @@ class Drain {
 
   struct Result {
     bool is_held = false;  ///< The queue has outlasted the drain.
+    bool was_slow = false;  ///< It fell no faster than if only this flow had yielded.
     Seconds residue{};     ///< The least of the queue.
   };
 
@@ -67,6 +68,7 @@ class Drain {
   // Of the latest drain.
   bool is_due_ = false;  // The flow has not only followed a fall.
   double trips_ = 0;
+  double falling_trips_ = 0;  // In the last half of the fall.
   Seconds least_{};
   Seconds step_from_{};  // The queue's top, or its latest step down from there.
   bool has_fallen_ = false;

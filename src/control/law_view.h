@@ -32,6 +32,8 @@ struct LawView {
   double slowness() const { return std::pow(1e9 / std::clamp(8 * peak.bytes_per_second(), 1e6, 1e9), 0.38); }
   /// A shorter queue cannot be told from none.
   Seconds bare() const { return std::max(quiet_level, level / 5); }
+  /// Buffers are then so short that Taketurns flows overflow them by themselves.
+  bool is_fast() const { return peak > Rate::bits_per_second(3e9); }
   /// A few flows hold up to this queue on a trunk.
   Seconds usual() const { return 8 * level; }
   /// Behind a shorter queue, a flow gets its share whoever holds it.

@@ -7,9 +7,8 @@ namespace {
 
 constexpr double kCalmPeriods = 5;
 constexpr double kNearlyFull = 0.62;
-// Taketurns flows fill a buffer of fewer levels by themselves, and so do flows that are faster than this.
+// Taketurns flows fill a buffer of fewer levels by themselves.
 constexpr double kFewestLevels = 2.6;
-constexpr Rate kFastLink = Rate::bits_per_second(3e9);
 // Drains see TCP behind a buffer of more quiet levels.
 constexpr double kShallowLevels = 6;
 // In one of this many short queues, what claims leave to TCP seldom fits a short queue.
@@ -39,7 +38,7 @@ void OverflowWatch::on_timing(const LawView& law, double periods, bool competes)
 }
 
 bool OverflowWatch::count(const LawView& law) {
-  if (law.now < next_ || strays_ > 1 || law.peak > kFastLink || law.queue < kFewestLevels * law.level) return false;
+  if (law.now < next_ || strays_ > 1 || law.is_fast() || law.queue < kFewestLevels * law.level) return false;
   next_ = law.now + to_duration(std::max(3 * law.trip, Drain::period(law) / 2));
   ++count_;
   return true;
