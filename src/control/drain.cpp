@@ -2,6 +2,10 @@
 
 namespace taketurns {
 namespace {
+constexpr double kUnlike = 2;
+constexpr double kEaseCalm = 1;
+constexpr double kEasyLevels = 5;
+constexpr double kMostEase = 5;
 constexpr double kSlowTrips = 3;
 constexpr double kSlowFrom = 2;
 
@@ -47,7 +51,6 @@ constexpr double kStrict = 0.6;
 constexpr double kCompetingPatience = 0.25;
 constexpr double kPatience = 1.1;
 constexpr double kTrustingPatience = 2.5;
-constexpr double kNearPatience = 2.5;
 
 // A flow keeps this part of its rate in a drain, and half of that after so many round trips.
 constexpr double kKept = 0.55;
@@ -55,6 +58,10 @@ constexpr double kTripsToHalve = 8;
 // A competing flow keeps these parts, alone and among other claims.
 constexpr double kKeptOfClaim = 0.8;
 constexpr double kKeptAmongClaims = 0.5;
+
+double ease(Seconds level, Seconds queue) {
+  return std::clamp(std::pow(kEasyLevels * level / std::max(queue, level), 2), 1.0, kMostEase);
+}
 
 }  // namespace
 
@@ -104,7 +111,7 @@ std::optional<Drain::Result> Drain::on_timing(const LawView& law, const Stance& 
 // drain.
 Seconds Drain::own_period(const LawView& law) const {
   if (stance_.competes) return kCompetingPeriod * period(law) + kCompetingQueues * std::max(law.least, Seconds{});
-  return period(law) * (is_draining_ ? std::cbrt(law.slowness()) : 1 / (height_ * height_));
+  return period(law) * (is_draining_ ? std::cbrt(law.slowness()) : (kEaseCalm > 0 && !stance_.is_calm ? 1 : ease(law.level, law.least)) / (height_ * height_));
 }
 
 // The queues of hashed paths or of many trunks rise and fall apart, so each dip would look like another flow's drain,
@@ -145,8 +152,7 @@ bool Drain::is_proof(const LawView& law) const {
 double Drain::patience(const LawView& law) const {
   if (!is_due_ || is_of_trunks(law) || !is_proof(law)) return 0;
   if (stance_.competes) return kCompetingPatience;
-  const double nearness = stance_.is_calm ? short_queue(law) / std::max(least_, short_queue(law)) : 0;
-  return kPatience + kTrustingPatience * stance_.trust + kNearPatience * nearness * nearness;
+  return kPatience * ease(law.level + kUnlike * (law.level - law.quiet_level), least_) + kTrustingPatience * stance_.trust;
 }
 
 bool Drain::goes_on(const LawView& law) {
