@@ -2,8 +2,6 @@
 
 namespace taketurns {
 namespace {
-constexpr double kSlowDrains = 3;
-constexpr double kSlowPart = 0.4;
 
 // A first proof earns this much credit. A competing flow's drains are less patient, so each that fails earns less.
 constexpr double kProof = 0.9;
@@ -22,6 +20,8 @@ constexpr double kTrustKept = 0.75;
 constexpr double kStarved = 0.25;
 // A flow that knows nothing of its neighbours needs only one, if the queue is this many times the usual.
 constexpr double kOverflowInUsuals = 1.5;
+// So many slow drains in a row are proof too.
+constexpr double kSlowDrains = 3;
 // With less than half of the link, a flow shares it.
 constexpr double kShared = 0.5;
 
@@ -56,6 +56,7 @@ void Contest::on_timing(const FlowSample& flow, LawView law) {
   // link.
   if (law.peak > Rate() && (claim_.has_seen_link(law) || (!competes() && law.least < law.usual())))
     law.packet_time = std::min<Seconds>(flow.packet / law.peak * std::min(flow.share.part, 1.0), law.rest / 2);
+  law.both_ways = flow.path.both_ways;
   law_ = law;
   packet_ = flow.packet;
   busy_flows_ = flow.share.busy_flows;
@@ -103,8 +104,11 @@ void Contest::on_held(Seconds residue) {
   convict();
 }
 
+// TCP that its host holds just below the link's rate leaves the rest to the flow, so drains succeed and nothing is
+// lost. On slower links, the flows' own few packets make drains as slow.
 void Contest::count_slow_drain(bool was_slow) {
-  const bool counts = was_slow && law_.is_fast() && !competes() && !has_own_class_ && throughput_.mean() * busy_flows_ < law_.peak * kSlowPart;
+  const bool counts = was_slow && law_.is_fast() && !competes() && !has_own_class_ &&
+                      throughput_.mean() * busy_flows_ < law_.peak * kShared;
   slow_drains_ = counts ? slow_drains_ + 1 : slow_drains_ / 2;
   if (slow_drains_ < kSlowDrains) return;
   slow_drains_ = 0;

@@ -2,12 +2,6 @@
 
 namespace taketurns {
 namespace {
-constexpr double kUnlike = 2;
-constexpr double kEaseCalm = 1;
-constexpr double kEasyLevels = 5;
-constexpr double kMostEase = 5;
-constexpr double kSlowTrips = 3;
-constexpr double kSlowFrom = 2;
 
 // The period is the longer of so many quiet levels and so many empty round trips. With less, drains cost the turns.
 constexpr double kPeriodInLevels = 95;
@@ -17,6 +11,9 @@ constexpr double kPeriodInPackets = 250;
 // A competing flow's is this many times as long, and so many queues longer.
 constexpr double kCompetingPeriod = 1.5;
 constexpr double kCompetingQueues = 6;
+// Behind fewer levels than this nobody starves, so it is up to this many times as long.
+constexpr double kEasyLevels = 5;
+constexpr double kMostEase = 5;
 // A flow that has paused for this part of a period resumes at most this far into one, so a short burst never waits.
 constexpr double kLetGo = 0.25;
 constexpr double kPhaseAfterPause = 0.6;
@@ -33,6 +30,8 @@ constexpr double kDeepFall = 0.35;
 constexpr double kDeepFallOfClaim = 0.15;
 // A queue that falls to this part in a round trip is still draining.
 constexpr double kStepDown = 0.85;
+// When all flows yield, its last half takes fewer round trips than this.
+constexpr double kSlowTrips = 3;
 // The queue stays short for this many round trips, so that every flow sees it.
 constexpr double kLinger = 1.5;
 // Flows see it differently by a batch or two. So only this many times a short queue is proof, or this many after a
@@ -42,12 +41,18 @@ constexpr double kMarginAfterLoss = 1.2;
 // Neighbours measure unlike noise, and hold up to this many times what it adds to the flow's own level.
 constexpr double kNoisyMargin = 2;
 
+// TCP that sends both ways moves its queue from one way to the other and back. So a fall is none if the round trip fell
+// by less than this part of it, and the two queues have held so many levels for so many round trips.
+constexpr double kMoved = 0.5;
+constexpr double kBothWaysLevels = 4;
+constexpr double kBothWaysTrips = 8;
+
 // Flows that are in step empty a queue within this part of a period.
 constexpr double kOverdue = 0.2;
 // After this part the law no longer sets the pace. Sooner, that slows short bursts on long paths.
 constexpr double kStrict = 0.6;
 // A drain waits for so many periods: of a competing flow, and of others. Those wait up to so many more if they trust
-// their neighbours, and if the queue is nearly short.
+// their neighbours.
 constexpr double kCompetingPatience = 0.25;
 constexpr double kPatience = 1.1;
 constexpr double kTrustingPatience = 2.5;
@@ -102,6 +107,8 @@ std::optional<Drain::Result> Drain::on_timing(const LawView& law, const Stance& 
   stance_ = stance;
   height_ = std::max(1.0, law.least / (law.trunks * law.usual()));
   phase_ += law.elapsed / own_period(law);
+  stood_both_ways_ = law.both_ways < kBothWaysLevels * law.level ? 0 : stood_both_ways_ + law.elapsed / law.trip;
+  top_trip_ = top_ > Seconds{} ? std::max(top_trip_, law.trip) : law.trip;
   if (is_draining_) return goes_on(law) ? std::nullopt : conclude(law);
   wait(law);
   return std::nullopt;
@@ -111,7 +118,8 @@ std::optional<Drain::Result> Drain::on_timing(const LawView& law, const Stance& 
 // drain.
 Seconds Drain::own_period(const LawView& law) const {
   if (stance_.competes) return kCompetingPeriod * period(law) + kCompetingQueues * std::max(law.least, Seconds{});
-  return period(law) * (is_draining_ ? std::cbrt(law.slowness()) : (kEaseCalm > 0 && !stance_.is_calm ? 1 : ease(law.level, law.least)) / (height_ * height_));
+  return period(law) * (is_draining_ ? std::cbrt(law.slowness())
+                                     : (stance_.is_calm ? ease(law.level, law.least) : 1) / (height_ * height_));
 }
 
 // The queues of hashed paths or of many trunks rise and fall apart, so each dip would look like another flow's drain,
@@ -130,6 +138,7 @@ void Drain::wait(const LawView& law) {
   is_due_ = phase_ >= (stance_.competes ? 0.5 : 1);
   if (is_due_) phase_ = 0;
   trips_ = falling_trips_ = 0;
+  trip_fall_ = {};
   top_ = std::max(top_, law.queue);
   least_ = step_from_ = law.queue;
   has_fallen_ = false;
@@ -142,6 +151,11 @@ bool Drain::is_of_trunks(const LawView& law) const {
   return law.trunks > 1 && least_ < (law.trunks - 1) * law.usual() * law.slowness();
 }
 
+bool Drain::has_only_moved(const LawView& law) const {
+  return stood_both_ways_ > kBothWaysTrips && top_ > kBothWaysLevels * law.level &&
+         trip_fall_ < kMoved * (top_ - least_);
+}
+
 bool Drain::is_proof(const LawView& law) const {
   const bool is_wary = stance_.competes || !stance_.is_calm;
   const Seconds of_noise = stance_.competes ? Seconds{} : kNoisyMargin * (law.level - law.quiet_level);
@@ -152,12 +166,14 @@ bool Drain::is_proof(const LawView& law) const {
 double Drain::patience(const LawView& law) const {
   if (!is_due_ || is_of_trunks(law) || !is_proof(law)) return 0;
   if (stance_.competes) return kCompetingPatience;
-  return kPatience * ease(law.level + kUnlike * (law.level - law.quiet_level), least_) + kTrustingPatience * stance_.trust;
+  return kPatience * ease(law.level + kNoisyMargin * (law.level - law.quiet_level), least_) +
+         kTrustingPatience * stance_.trust;
 }
 
 bool Drain::goes_on(const LawView& law) {
   trips_ += law.elapsed / law.trip;
   least_ = std::min(least_, law.least);
+  trip_fall_ = std::max(trip_fall_, top_trip_ - law.trip);
   top_ = std::max(top_, std::min(law.queue, law.least));
   if (phase_ >= patience(law)) waits_from_ = std::min(waits_from_, law.now);
   if (!has_fallen_) step_from_ = std::max(step_from_, law.queue);
@@ -169,7 +185,7 @@ bool Drain::goes_on(const LawView& law) {
     waits_from_ = std::max(waits_from_, law.sent + to_duration(slower));
   }
   const Seconds low = std::max(short_queue(law), (stance_.competes ? kDeepFallOfClaim : kDeepFall) * top_);
-  if (emptied_ == kNever) falling_trips_ = law.least > kSlowFrom * low ? 0 : falling_trips_ + law.elapsed / law.trip;
+  if (emptied_ == kNever) falling_trips_ = law.least > 2 * low ? 0 : falling_trips_ + law.elapsed / law.trip;
   if (law.least < low) emptied_ = std::min(emptied_, law.now);
   const bool waits = law.sent - to_duration(law.trip) <= waits_from_;
   if (emptied_ == kNever) return waits;
@@ -180,7 +196,9 @@ bool Drain::goes_on(const LawView& law) {
 std::optional<Drain::Result> Drain::conclude(const LawView& law) {
   const double phase = phase_;
   const bool has_waited = phase >= patience(law);
+  const bool has_moved = emptied_ != kNever && has_only_moved(law);
   end(law.now);
+  if (has_moved) return Result{.is_held = true, .residue = law.both_ways};
   if (emptied_ != kNever) return Result{.was_slow = falling_trips_ > kSlowTrips, .residue = least_};
   if (!is_due_) {
     phase_ = phase;

@@ -22,9 +22,9 @@ class Drain {
   };
 
   struct Result {
-    bool is_held = false;  ///< The queue has outlasted the drain.
+    bool is_held = false;   ///< The queue has outlasted the drain.
     bool was_slow = false;  ///< It fell no faster than if only this flow had yielded.
-    Seconds residue{};     ///< The least of the queue.
+    Seconds residue{};      ///< The least of the queue.
   };
 
   /// It is the same for all flows on a link, or longer for one that has measured less of its rate.
@@ -55,13 +55,16 @@ class Drain {
   bool goes_on(const LawView& law);
   std::optional<Result> conclude(const LawView& law);
   bool is_of_trunks(const LawView& law) const;
+  bool has_only_moved(const LawView& law) const;
   bool is_proof(const LawView& law) const;
   double patience(const LawView& law) const;
 
   Stance stance_;
-  double phase_ = 0;   // The periods for which the queue has stood, or the drain has lasted.
-  double height_ = 1;  // The queue over the longest that is usual, or 1.
-  Seconds top_{};      // The longest queue since it was short.
+  double phase_ = 0;            // The periods for which the queue has stood, or the drain has lasted.
+  double height_ = 1;           // The queue over the longest that is usual, or 1.
+  Seconds top_{};               // The longest queue since it was short.
+  Seconds top_trip_{};          // The longest round trip since then.
+  double stood_both_ways_ = 0;  // In round trips.
   bool is_draining_ = false;
   Time ended_ = Time::min();
 
@@ -70,6 +73,7 @@ class Drain {
   double trips_ = 0;
   double falling_trips_ = 0;  // In the last half of the fall.
   Seconds least_{};
+  Seconds trip_fall_{};
   Seconds step_from_{};  // The queue's top, or its latest step down from there.
   bool has_fallen_ = false;
   Time waits_from_;  // All flows should have been draining since then.

@@ -26,6 +26,7 @@ struct LawView {
 
   int trunks = 1;          ///< The flow meets the sum of so many queues, which need not empty together.
   bool is_hashed = false;  ///< Its packets take several paths, with queues of their own.
+  Seconds both_ways{};     ///< The queues there and back. The Contest fills it in.
   Seconds packet_time{};   ///< On the link, or zero if the flow has not measured that. The Contest fills it in.
 
   /// The levels are for at least 1 Gbit/s. On a slower link, or in a crowd, a weight holds this many times the queue.

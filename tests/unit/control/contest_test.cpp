@@ -17,6 +17,7 @@ class ContestOfAFlow : public testing::Test {
   struct Path {
     Seconds queue;
     double part = 0.1;  ///< Of the link, that the law alone would take.
+    Seconds back{};     ///< The queue on the way back.
   };
 
   ContestOfAFlow() { begin(); }
@@ -32,11 +33,12 @@ class ContestOfAFlow : public testing::Test {
     const bool was_draining = is_draining();
     const Rate rate = std::min(contest_->bound(was_draining ? Rate() : peak_ * path.part), kLink);
     contest_->on_outcome({Fate::delivered, rate * kStep});
+    flow_.path.both_ways = to_duration(path.queue + path.back);
     contest_->on_timing(flow_, {.now = flow_.now,
-                                .sent = flow_.now - to_duration(path.queue + kRest),
+                                .sent = flow_.now - to_duration(path.queue + path.back + kRest),
                                 .elapsed = kStep,
-                                .trip = path.queue + kRest,
-                                .rest = kRest,
+                                .trip = path.queue + path.back + kRest,
+                                .rest = path.back + kRest,
                                 .queue = path.queue,
                                 .least = path.queue,
                                 .level = level_,
@@ -184,6 +186,38 @@ TEST_F(ContestOfAFlow, LearnsToTrustInItsFirstBurst) {
   meet_crowd(300ms);
   meet_tcp(50ms);
   EXPECT_FALSE(has_competed_);
+}
+
+TEST_F(ContestOfAFlow, DrainsAModestQueueLessOften) {
+  meet_crowd(1s);
+  const int behind_five_levels = std::exchange(drains_, 0);
+  meet(1s, 2 * kLevel, 0ms);
+  EXPECT_GT(drains_, 0);
+  EXPECT_LT(drains_, behind_five_levels / 3);
+}
+
+TEST_F(ContestOfAFlow, CompetesOnAFastLinkIfEachDrainEmptiesItSlowly) {
+  for (const double fall : {0.05, 0.8}) {
+    begin();
+    peak_ = kLink * 10;
+    Seconds queue = 1ms;
+    meet(200ms, [&] {
+      queue = is_draining() ? std::max<Seconds>(queue - fall * kStep, 0ms) : 1ms;
+      return Path{queue};
+    });
+    EXPECT_EQ(has_competed_, fall < 0.1);
+  }
+}
+
+TEST_F(ContestOfAFlow, DoesNotTakeAQueueThatMovesToTheWayBackForDrained) {
+  for (const bool moves : {true, false}) {
+    begin();
+    meet(300ms, [&] {
+      if (!is_draining()) return Path{.queue = 1200us, .back = 1200us};
+      return Path{.queue = 0ms, .back = moves ? 2400us : 1200us};
+    });
+    EXPECT_EQ(has_competed_, moves);
+  }
 }
 
 TEST_F(ContestOfAFlow, NeverCompetesBehindAQueueThatEmptiesInEachDrainHoweverHigh) {
