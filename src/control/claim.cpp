@@ -24,7 +24,7 @@ constexpr double kTcpLoss = 0.05;
 constexpr double kLossStep = 0.03;
 // So does lasting loss from this part on. At twice that, the claim's logarithm rises by this much along a burst, so
 // that flows which compete still take turns.
-constexpr double kCrowdedLoss = 0.02;
+constexpr double kCrowdedLoss = 0.027;
 constexpr double kTurnSlope = 3.7;
 
 // In a round trip the rate grows by this part of the link, and by this much more in an empty buffer.

@@ -58,12 +58,15 @@ void Contest::on_timing(const FlowSample& flow, LawView law) {
     law.packet_time = std::min<Seconds>(flow.packet / law.peak * std::min(flow.share.part, 1.0), law.rest / 2);
   law.both_ways = flow.path.both_ways;
   law_ = law;
+  has_had_calm_burst_ |= flow.share.burst_number > 2 && !has_competed_;
   packet_ = flow.packet;
   busy_flows_ = flow.share.busy_flows;
   const double periods = law.elapsed / Drain::period(law);
   throughput_.on_timing(law, drain_.is_draining());
   overflows_.on_timing(law, periods, competes());
   if ((drain_.is_overdue() || law.trunks > 1) && overflows_.is_nearly_full(law)) count_overflow();
+  // A flow that is starved from its start has too few packets to lose one at each overflow.
+  if (!is_settled() && overflows_.is_shallow(law) && overflows_.is_full(law)) count_overflow();
   if (std::exchange(is_opening_, false) && has_missed_the_end()) credit_ = 0;
   const Drain::Stance stance{competes(), is_among_claims(), overflows_.is_calm(), trust_};
   if (const auto drain = drain_.on_timing(law, stance)) {
@@ -89,6 +92,7 @@ void Contest::on_emptied(Seconds residue) {
   if (!competes() && overflows_.is_calm() && (is_settled() || overflows_.buffer() == Seconds{}))
     trust_ += kTrustGain * (1 - trust_);
   if (overflows_.is_deep(law_) && is_among_claims() && residue < Drain::short_queue(law_)) credit_ = 0;
+  if (is_settled() && residue < Drain::short_queue(law_)) overflows_.on_emptied(law_);
   const bool is_chance = overflows_.is_shallow(law_) && !overflows_.is_calm();
   credit_ = std::max(0.0, credit_ - (is_chance ? kEmptiedByChance : kEmptied));
 }

@@ -45,6 +45,7 @@ constexpr double kNoisyMargin = 2;
 // by less than this part of it, and the two queues have held so many levels for so many round trips.
 constexpr double kMoved = 0.5;
 constexpr double kBothWaysLevels = 4;
+constexpr double kBothWaysQuietLevels = 50;
 constexpr double kBothWaysTrips = 8;
 
 // Flows that are in step empty a queue within this part of a period.
@@ -107,7 +108,9 @@ std::optional<Drain::Result> Drain::on_timing(const LawView& law, const Stance& 
   stance_ = stance;
   height_ = std::max(1.0, law.least / (law.trunks * law.usual()));
   phase_ += law.elapsed / own_period(law);
-  stood_both_ways_ = law.both_ways < kBothWaysLevels * law.level ? 0 : stood_both_ways_ + law.elapsed / law.trip;
+  stood_both_ways_ = law.both_ways < std::max(kBothWaysLevels * law.level, kBothWaysQuietLevels * law.quiet_level)
+                         ? 0
+                         : stood_both_ways_ + law.elapsed / law.trip;
   top_trip_ = top_ > Seconds{} ? std::max(top_trip_, law.trip) : law.trip;
   if (is_draining_) return goes_on(law) ? std::nullopt : conclude(law);
   wait(law);

@@ -6,11 +6,14 @@ namespace taketurns {
 namespace {
 
 constexpr double kCalmPeriods = 5;
+constexpr double kFull = 0.9;
 constexpr double kNearlyFull = 0.62;
 // Taketurns flows fill a buffer of fewer levels by themselves.
 constexpr double kFewestLevels = 2.6;
 // Drains see TCP behind a buffer of more quiet levels.
 constexpr double kShallowLevels = 6;
+// Up to this many, urgent bursts overflow it too, so overflows count only between drains that empty it.
+constexpr double kMiddlingLevels = 16;
 // In one of this many short queues, what claims leave to TCP seldom fits a short queue.
 constexpr double kDeepBuffer = 30;
 // The count must pass the first of these on a shallow buffer, and the second for each two trunks on a deep one.
@@ -37,6 +40,10 @@ void OverflowWatch::on_timing(const LawView& law, double periods, bool competes)
   count_ = faded(count_, periods / kOverflowPeriods);
 }
 
+void OverflowWatch::on_emptied(const LawView& law) {
+  if (!is_shallow(law) && buffer_ < kMiddlingLevels * law.trunks * law.quiet_level) count_ = 0;
+}
+
 bool OverflowWatch::count(const LawView& law) {
   if (law.now < next_ || strays_ > 1 || law.is_fast() || law.queue < kFewestLevels * law.level) return false;
   next_ = law.now + to_duration(std::max(3 * law.trip, Drain::period(law) / 2));
@@ -55,6 +62,7 @@ bool OverflowWatch::is_shallow(const LawView& law) const {
   return std::max(buffer_, longest_) < kShallowLevels * law.quiet_level;
 }
 bool OverflowWatch::is_deep(const LawView& law) const { return buffer_ > kDeepBuffer * Drain::short_queue(law); }
+bool OverflowWatch::is_full(const LawView& law) const { return buffer_ > Seconds{} && law.least > kFull * buffer_; }
 bool OverflowWatch::is_nearly_full(const LawView& law) const { return !is_calm() && law.least > kNearlyFull * buffer_; }
 bool OverflowWatch::is_calm() const { return calm_for_ > kCalmPeriods; }
 

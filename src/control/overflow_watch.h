@@ -13,6 +13,8 @@ class OverflowWatch {
   /// `part` is of a round trip's packets.
   void on_lost(const LawView& law, double part);
   void on_timing(const LawView& law, double periods, bool competes);
+  /// A drain has left no queue.
+  void on_emptied(const LawView& law);
   /// A starved flow has met a loss, or a queue that is nearly full. Returns whether that is a new overflow.
   bool count(const LawView& law);
   /// Returns true once for each time that there have been enough. A flow that `trusts` its neighbours needs more.
@@ -22,6 +24,7 @@ class OverflowWatch {
   Seconds buffer() const { return buffer_; }
   bool is_shallow(const LawView& law) const;
   bool is_deep(const LawView& law) const;
+  bool is_full(const LawView& law) const;
   bool is_nearly_full(const LawView& law) const;
   /// The flow has lost nothing for a few periods between drains.
   bool is_calm() const;

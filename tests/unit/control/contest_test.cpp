@@ -212,9 +212,9 @@ TEST_F(ContestOfAFlow, CompetesOnAFastLinkIfEachDrainEmptiesItSlowly) {
 TEST_F(ContestOfAFlow, DoesNotTakeAQueueThatMovesToTheWayBackForDrained) {
   for (const bool moves : {true, false}) {
     begin();
-    meet(300ms, [&] {
-      if (!is_draining()) return Path{.queue = 1200us, .back = 1200us};
-      return Path{.queue = 0ms, .back = moves ? 2400us : 1200us};
+    meet(1s, [&] {
+      if (!is_draining()) return Path{.queue = 12ms, .back = 12ms};
+      return Path{.queue = 0ms, .back = moves ? 24ms : 12ms};
     });
     EXPECT_EQ(has_competed_, moves);
   }
