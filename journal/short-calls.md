@@ -62,6 +62,9 @@ The protocol could have been kept for long paths alone. It was deleted, since a 
 
 A receiver that opened late had turned its sender's Offer away, and waited up to 50 ms for the retry. It now remembers the name, and asks. A simulated join of 256 ranks fell from 6.8 ms to 2.3, and their first broadcast of 250 KB from 13.2 times its limit to 11.0.
 
+**That misses the target of 8.** Later broadcasts take 5.4, and the first takes seven round trips more, or eight on a path twice as long. By count, two make the session and two attach the stream. The rest is the law's opening, which doubles from five packets to the 28 that are needed.
+All of it is paid once, and costs 0.7 ms. An Answer that carried the first credit would save one round trip.
+
 ## Polling behind a shaper
 
 At 2 Gbit/s a rank's CPU time equalled its wall time. The shaper's bucket had lifted the flow's peak over the 3 Gbit/s from which it polls.
@@ -84,8 +87,12 @@ Together they took all-gathers and all-to-alls of 730 KB within a host to 0.76 a
 
 ## What failed
 
+The first three are in [one patch](alternatives/batches-and-passes.patch).
+
 - **Batches that grow with the law's level.** On `bench/noisy_path`'s capped machines, batches of an eighth and a quarter of the level took 23.2 and 23.1 s of CPU against 23.5, and CUBIC 8.2. Packets leave the link one by one, so the receiver wakes for each
   whatever the batch, and each wake-up costs us about 65 µs. With small packets, a quarter of the level also lost the turns: calls took 145 ms against 92. A receiver would have to read only every millisecond or so, which lengthens the loop.
 - **Sending as much in a pass as it has read.** A rank that falls behind reads nine batches for four that it sends, and traces showed rings working in one direction at a time. Evening that out changed the time by 0.96 to 1.01, since the core was busy either way.
 - **Keeping the background thread asleep while a caller serves** gave 0.92 to 1.10, [as before](polling-through-a-call.md).
+- **[Waking a lane as a transfer begins](alternatives/early-lane.patch).** After a pause of 0.7 ms, a lane wakes only as a call of 730 KB ends. Waking it at once took 0.85 to 0.98 of the time without a shaper, but up to 1.33 of the CPU time at 10 Gbit/s, for no gain.
+  Waking it only after 24 batches saved a tenth of the CPU time, and cost 2 MB as much time.
 - **Fewer probes of paths.** They were a quarter of a 730 KB sum's datagrams in a flow's first 0.3 s, and 3% of them later, so nothing was built.
