@@ -20,6 +20,8 @@ constexpr double kTrustKept = 0.75;
 constexpr double kStarved = 0.25;
 // A flow that knows nothing of its neighbours needs only one, if the queue is this many times the usual.
 constexpr double kOverflowInUsuals = 1.5;
+// So many slow drains in a row are proof too.
+constexpr double kSlowDrains = 3;
 // With less than half of the link, a flow shares it.
 constexpr double kShared = 0.5;
 
@@ -54,17 +56,23 @@ void Contest::on_timing(const FlowSample& flow, LawView law) {
   // link.
   if (law.peak > Rate() && (claim_.has_seen_link(law) || (!competes() && law.least < law.usual())))
     law.packet_time = std::min<Seconds>(flow.packet / law.peak * std::min(flow.share.part, 1.0), law.rest / 2);
+  law.both_ways = flow.path.both_ways;
   law_ = law;
+  has_had_calm_burst_ |= flow.share.burst_number > 2 && !has_competed_;
   packet_ = flow.packet;
   busy_flows_ = flow.share.busy_flows;
   const double periods = law.elapsed / Drain::period(law);
   throughput_.on_timing(law, drain_.is_draining());
   overflows_.on_timing(law, periods, competes());
   if ((drain_.is_overdue() || law.trunks > 1) && overflows_.is_nearly_full(law)) count_overflow();
+  // A flow that is starved from its start has too few packets to lose one at each overflow.
+  if (!is_settled() && overflows_.is_shallow(law) && overflows_.is_full(law)) count_overflow();
   if (std::exchange(is_opening_, false) && has_missed_the_end()) credit_ = 0;
   const Drain::Stance stance{competes(), is_among_claims(), overflows_.is_calm(), trust_};
-  if (const auto drain = drain_.on_timing(law, stance))
+  if (const auto drain = drain_.on_timing(law, stance)) {
     drain->is_held ? on_held(drain->residue) : on_emptied(drain->residue);
+    if (!drain->is_held) count_slow_drain(drain->was_slow);
+  }
   look_for_route(periods);
   const bool claims = competes() && !drain_.is_draining();
   claim_.on_timing(law, busy_flows_, claims, flow.share.burst ? flow.share.burst->fraction() : 0.5);
@@ -84,6 +92,7 @@ void Contest::on_emptied(Seconds residue) {
   if (!competes() && overflows_.is_calm() && (is_settled() || overflows_.buffer() == Seconds{}))
     trust_ += kTrustGain * (1 - trust_);
   if (overflows_.is_deep(law_) && is_among_claims() && residue < Drain::short_queue(law_)) credit_ = 0;
+  if (is_settled() && residue < Drain::short_queue(law_)) overflows_.on_emptied(law_);
   const bool is_chance = overflows_.is_shallow(law_) && !overflows_.is_calm();
   credit_ = std::max(0.0, credit_ - (is_chance ? kEmptiedByChance : kEmptied));
 }
@@ -96,6 +105,17 @@ void Contest::on_held(Seconds residue) {
     return;
   }
   trust_ *= kTrustKept;
+  convict();
+}
+
+// TCP that its host holds just below the link's rate leaves the rest to the flow, so drains succeed and nothing is
+// lost. On slower links, the flows' own few packets make drains as slow.
+void Contest::count_slow_drain(bool was_slow) {
+  const bool counts = was_slow && law_.is_fast() && !competes() && !has_own_class_ &&
+                      throughput_.mean() * busy_flows_ < law_.peak * kShared;
+  slow_drains_ = counts ? slow_drains_ + 1 : slow_drains_ / 2;
+  if (slow_drains_ < kSlowDrains) return;
+  slow_drains_ = 0;
   convict();
 }
 

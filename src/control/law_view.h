@@ -26,12 +26,15 @@ struct LawView {
 
   int trunks = 1;          ///< The flow meets the sum of so many queues, which need not empty together.
   bool is_hashed = false;  ///< Its packets take several paths, with queues of their own.
+  Seconds both_ways{};     ///< The queues there and back. The Contest fills it in.
   Seconds packet_time{};   ///< On the link, or zero if the flow has not measured that. The Contest fills it in.
 
   /// The levels are for at least 1 Gbit/s. On a slower link, or in a crowd, a weight holds this many times the queue.
   double slowness() const { return std::pow(1e9 / std::clamp(8 * peak.bytes_per_second(), 1e6, 1e9), 0.38); }
   /// A shorter queue cannot be told from none.
   Seconds bare() const { return std::max(quiet_level, level / 5); }
+  /// Buffers are then so short that Taketurns flows overflow them by themselves.
+  bool is_fast() const { return peak > Rate::bits_per_second(3e9); }
   /// A few flows hold up to this queue on a trunk.
   Seconds usual() const { return 8 * level; }
   /// Behind a shorter queue, a flow gets its share whoever holds it.
