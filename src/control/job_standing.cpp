@@ -14,8 +14,10 @@ constexpr Bytes kBytesPerNews{48'000};
 constexpr Duration kLeastNewsInterval = std::chrono::microseconds(100);
 // It counts for so many of those intervals,
 constexpr double kNewsLife = 1.3;
-// and is needed once a burst has lost this part of its solo time.
+// and is needed once a burst has lost this part of its solo time. One whose Acks bring reports needs it only in a
+// collision.
 constexpr double kNeedsNews = 0.05;
+constexpr double kNeedsMoreNews = 0.25;
 // Two ranks are in the same burst if they began within this part of a solo time, and their sizes are within this
 // factor.
 constexpr double kSameStart = 0.5;
@@ -26,6 +28,7 @@ constexpr double kSameSize = 4;
 void JobStanding::catch_up() {
   if (std::exchange(burst_, bursts_.begun()) == bursts_.begun()) return;
   peers_.forget();
+  has_reports_ = false;
   laggard_fraction_ = 1;
 }
 
@@ -42,6 +45,7 @@ void JobStanding::follow(const BurstPart& part) {
 
 void JobStanding::on_report(const void* source, const ProgressReport& report, Time now) {
   catch_up();
+  has_reports_ = true;
   peers_.on_report(source, report, position(), now);
 }
 
@@ -71,7 +75,8 @@ Duration JobStanding::news_interval() const {
 bool JobStanding::is_losing_time() const {
   const auto burst = bursts_.backlog() > Bytes() ? bursts_.progress() : std::nullopt;
   return burst && burst->solo_time > Duration{} &&
-         burst->age - peers_.round_trip() > burst->solo_time * (position() + kNeedsNews);
+         burst->age - peers_.round_trip() >
+             burst->solo_time * (position() + (has_reports_ ? kNeedsMoreNews : kNeedsNews));
 }
 
 double JobStanding::position() const {

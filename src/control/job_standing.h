@@ -47,6 +47,7 @@ class JobStanding {
   const BurstTracker& bursts_;
   uint64_t burst_ = 0;  // The number of the burst that the rest belongs to.
   JobProgress peers_;
+  bool has_reports_ = false;
   const BurstPart* laggard_ = nullptr;  // The flow that is furthest behind. It is only compared, so it may be gone.
   double laggard_fraction_ = 1;
 };

@@ -355,7 +355,7 @@ void OutboundFlow::on_replied(ByteSpan frames, Time arrived) {
     } else if (const auto* addresses = std::get_if<Addresses>(&frame)) {
       if (udp_) udp_->on_addresses(*addresses);
     } else if (const auto* report = std::get_if<JobProgressReport>(&frame)) {
-      context_.bursts.on_report(this, report->least_by_hop, context_.clock.now());
+      if (burst_part_.backlog > Bytes()) context_.bursts.on_report(this, report->least_by_hop, context_.clock.now());
     } else if (const auto* note = std::get_if<Note>(&frame)) {
       unanswered_note_.clear();
       context_.notes.on_reply(asked_, note->bytes);

@@ -54,6 +54,9 @@ TEST(JobStanding, NeedsNewsOnlyWhileItLosesTime) {
   EXPECT_FALSE(HalfwayWorker().job.is_losing_time());
   HalfwayWorker late(2ms);
   EXPECT_TRUE(late.job.is_losing_time());
+  HalfwayWorker in_a_ring(2ms);
+  in_a_ring.job.on_report(&late, late.job.report(late.now).value(), late.now);
+  EXPECT_FALSE(in_a_ring.job.is_losing_time());
   late.deliver(late.part, 5'000'000, late.now + 5ms);
   EXPECT_FALSE(late.job.is_losing_time());
 }
