@@ -73,6 +73,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [many-nics](many-nics.md) | Carry one session over all of a host's NICs, and divide its data by their delays. | Stands |
 | [many-paths](many-paths.md) | Spread each flow over 32 source ports, and measure each path's detour. | Stands |
 | [packet-size](packet-size.md) | Suspect the MTU on loss, and settle it with probes. | Stands |
+| [windows-on-long-paths](windows-on-long-paths.md) | Leave what the wire holds out of the receiver's window, and scale the collectives' windows with the round trip. | Stands |
 | [many-peers](many-peers.md) | In an incast, grant large windows to a few senders at a time. | Stands |
 | [spare-turns](spare-turns.md) | Issue spare grants early, so that the link does not idle between them. | Stands |
 | [names](names.md) | Resolve a host name in the background, and try its addresses one at a time. | Stands |
