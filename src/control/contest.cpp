@@ -20,6 +20,8 @@ constexpr double kTrustKept = 0.75;
 constexpr double kStarved = 0.25;
 // A flow that knows nothing of its neighbours needs only one, if the queue is this many times the usual.
 constexpr double kOverflowInUsuals = 1.5;
+// Flows that open together overflow a buffer by themselves, and hear of it for up to this many round trips.
+constexpr double kCollidingTrips = 7;
 // So many slow drains in a row are proof too.
 constexpr double kSlowDrains = 3;
 // With less than half of the link, a flow shares it.
@@ -62,6 +64,7 @@ void Contest::on_timing(const FlowSample& flow, LawView law) {
   packet_ = flow.packet;
   busy_flows_ = flow.share.busy_flows;
   const double periods = law.elapsed / Drain::period(law);
+  age_ += law.elapsed / law.trip;
   throughput_.on_timing(law, drain_.is_draining());
   overflows_.on_timing(law, periods, competes());
   if ((drain_.is_overdue() || law.trunks > 1) && overflows_.is_nearly_full(law)) count_overflow();
@@ -126,7 +129,8 @@ void Contest::count_overflow() {
   if (!overflows_.count(law_)) return;
   trust_ *= kTrustKept;
   // A newcomer among claims sees their drains succeed, and would starve while it counted.
-  const bool is_newcomer = !is_settled() && trust_ == 0 && law_.least > kOverflowInUsuals * law_.trunks * law_.usual();
+  const bool is_newcomer = age_ > kCollidingTrips && !is_settled() && trust_ == 0 &&
+                           law_.least > kOverflowInUsuals * law_.trunks * law_.usual();
   if (overflows_.take_proof(law_, trust_) || is_newcomer) convict();
 }
 

@@ -60,6 +60,7 @@ class Contest {
   Bytes packet_;
   int busy_flows_ = 1;
 
+  double age_ = 0;           // The round trips for which it has sent.
   double credit_ = 0;        // Each proof of other traffic adds to it, and each drain that succeeds takes from it.
   bool is_opening_ = false;  // No timing has come since a pause of a round trip.
   double slow_drains_ = 0;

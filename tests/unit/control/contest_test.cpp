@@ -411,7 +411,7 @@ TEST_F(ContestOfAFlow, CompetesAtTheFirstOverflowOfALongQueueOnlyAsANewcomer) {
   for (const bool is_new : {true, false}) {
     begin();
     if (!is_new) meet_crowd(100ms);
-    meet(5ms, 4ms, 4ms, 0.01);
+    meet(35ms, 4ms, 4ms, 0.01);
     lose(1);
     EXPECT_EQ(contest_->competes(), is_new);
   }
