@@ -45,7 +45,9 @@ RecentLeast::Mark RecentLeast::add(const Mark& mark, double span) {
 // Hashed paths' queues differ by a part of their length. As noise that would lift each flow's level by another amount,
 // and the least delay would be the emptiest path's.
 double PathNoise::hashed() const { return std::clamp(overtaken_ / kHashed - 1, 0.0, 1.0); }
-double PathNoise::mean() const { return std::max(swing() - quiet_swing_, 0.0) + stall_; }
+double PathNoise::mean() const {
+  return std::max(swing() - std::max(kQuietSwing, kSwingInPackets * packet_time_), 0.0) + stall_;
+}
 double PathNoise::swing() const { return (1 - hashed()) * swing_; }
 double PathNoise::queue() const { return least_.delay; }
 
@@ -73,12 +75,19 @@ void PathNoise::on_sample(const PathEstimate& path, double delay, double link, d
   samples_ = std::min(samples_ + 1, kOrderMemory);
   overtaken_ += ((is_in_order ? 0 : 1) - overtaken_) / samples_;
   if (!is_in_order) return;
-  // A starved flow knows only its share. But a packet takes no longer on the link than it adds to the round trip.
-  const Duration packet_time = std::min(kUsualPacket / Rate::bytes_per_second(rate), path.packet_time);
-  quiet_swing_ = std::max(kQuietSwing, kSwingInPackets * to_seconds(packet_time));
+  measure_packet_time(path);
   measure_stalls(path, link);
   measure_spikes({path.sent, delay - early, std::min(to_seconds(path.since_last_batch), trip)},
                  std::min(to_duration(kSpanInTrips * (path.least_round_trip + kHostsTime)), kLongestSpan));
+}
+
+// A starved flow's rate says nothing of this. But a packet takes no longer on the link than it adds to the round trip,
+// or than the least time between two arrivals.
+void PathNoise::measure_packet_time(const PathEstimate& path) {
+  if (path.batch < kUsualPacket * 0.5) return;
+  const double faded = packet_time_ + kQuietSwing * (path.since_last_batch / params_.noise_memory);
+  packet_time_ = std::min({faded, to_seconds(path.packet_time),
+                           to_seconds(path.arrival_gap) * (kUsualPacket / path.batch)});
 }
 
 // A queue that grows or drains is above the delay on one side only, and its humps slope on for another span.

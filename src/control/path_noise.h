@@ -56,6 +56,7 @@ class PathNoise {
   };
 
   void measure_spikes(const Sample& latest, Duration span);
+  void measure_packet_time(const PathEstimate& path);
   void measure_stalls(const PathEstimate& path, double link);
 
   const Params& params_;
@@ -71,7 +72,7 @@ class PathNoise {
   double samples_ = 50;
   double overtaken_ = 0;  // The part of the samples that later ones overtook.
   double swing_ = 0;
-  double quiet_swing_ = 0;  // What the flows cause themselves.
+  double packet_time_ = 1;  // On the link, at most.
   double swing_measured_for_ = 0;
   double stall_ = 0;
   double stall_measured_for_ = 0;
