@@ -26,16 +26,17 @@ double Departures::paced_until(double time) const {
 
 // A batch that went early met more queue, and a queue fell while the flow sent nothing. Neither changed its share.
 double Departures::on_batch(const Batch& batch, double share, double slack) {
-  if (batch.sent < last_.sent) return 0;
+  const double paced = paced_until(batch.sent);
+  if (batch.size == 0 || batch.sent < last_.sent) return paced;
   const bool follows = last_.size > 0 && batch.sent - last_.sent < batch.since_last + 1e-7;
-  const double unused = follows ? paced_until(batch.sent) - paced_until(last_.sent) - early_ - last_.size : 0;
+  const double unused = follows ? paced - paced_until(last_.sent) - early_ - last_.size : 0;
   early_ = std::clamp(-unused, 0.0, 2 * std::max(last_.size, slack));
   if (unused > last_.size + slack) {
     const double at_share = share * (batch.sent + batch.queue - last_.sent - last_.queue);
     lost_ += std::clamp(unused + last_.size - at_share, 0.0, unused);
   }
   last_ = batch;
-  return early_;
+  return paced + early_;
 }
 
 // Samples overtake each other by less than a round trip.

@@ -25,7 +25,7 @@ class Departures {
     double queue = 0;
   };
 
-  /// Returns by how many bytes a timed batch was ahead of the pace. The host's timers may be off by `slack` bytes.
+  /// Returns the bytes before a timed batch. A probe has no size. The host's timers may be off by `slack` bytes.
   double on_batch(const Batch& batch, double share, double slack);
   /// The first batch that is timed. Until the next, the flow is taken to have `share`.
   void begin(double sent, double queue, double trip, double share, double lag);

@@ -20,9 +20,11 @@ constexpr int kWidestSpan = 3;
 constexpr double kLongestSpike = 1e-3;
 // A host's delay swings by about this many times its mean spike. Packets on a quiet link make this much of that.
 constexpr double kSwingInSpikes = 7.5;
-constexpr double kQuietSwing = 80e-6;
-// Below 100 Mbit/s it is this part of the time of a packet.
-constexpr double kSwingInPackets = 0.65;
+constexpr double kQuietSwing = 55e-6;
+// On a slow link it is this part of the time of a packet.
+constexpr double kSwingInPackets = 0.85;
+// A quiet host's jitter leaves a packet at least this part of its time between two arrivals.
+constexpr double kLeastGap = 0.5;
 // The mean of the spikes begins as if the path had been quiet for this long, and that of the stalls for half of it.
 constexpr double kFirstMemory = 0.04;
 // Stalls are a mean over this time and this many times themselves, since longer ones come more seldom.
@@ -58,12 +60,12 @@ void PathNoise::on_resume() {
   trips_.clear();
 }
 
-void PathNoise::on_sample(const PathEstimate& path, double delay, double link, double rate, double trip, double early) {
+void PathNoise::on_sample(const PathEstimate& path, double delay, double link, double rate, double trip, double bytes) {
   const double gap = to_seconds(path.sent - last_sent_);
   last_sent_ = std::max(last_sent_, path.sent);
-  const double before = std::exchange(last_delay_, delay);
+  const double last = std::exchange(last_delay_, delay);
   const double longest = 2 * std::max(gap, static_cast<double>(path.batch.count()) / rate);
-  clock_ += std::clamp(gap + delay - before, 0.0, longest);
+  clock_ += std::clamp(gap + delay - last, 0.0, longest);
 
   // A filter that is long beside the round trip makes the loop swing, which must not lengthen it further.
   const double span = params_.filter_in_noises * (mean() + stall_) / 2;
@@ -75,36 +77,43 @@ void PathNoise::on_sample(const PathEstimate& path, double delay, double link, d
   samples_ = std::min(samples_ + 1, kOrderMemory);
   overtaken_ += ((is_in_order ? 0 : 1) - overtaken_) / samples_;
   if (!is_in_order) return;
-  measure_packet_time(path);
+  measure_packet_time(path, rate);
   measure_stalls(path, link);
-  measure_spikes({path.sent, delay - early, std::min(to_seconds(path.since_last_batch), trip)},
-                 std::min(to_duration(kSpanInTrips * (path.least_round_trip + kHostsTime)), kLongestSpan));
+  measure_spikes({path.sent, delay, std::min(to_seconds(path.since_last_batch), trip), bytes},
+                 std::min(to_duration(kSpanInTrips * (path.least_round_trip + kHostsTime)), kLongestSpan), rate);
 }
 
-// A starved flow's rate says nothing of this. But a packet takes no longer on the link than it adds to the round trip,
-// or than the least time between two arrivals.
-void PathNoise::measure_packet_time(const PathEstimate& path) {
+// A starved flow's best rate says little of this. But a packet takes no longer on the link than it adds to the round
+// trip, or than the time between two arrivals.
+void PathNoise::measure_packet_time(const PathEstimate& path, double rate) {
   if (path.batch < kUsualPacket * 0.5) return;
-  const double faded = packet_time_ + kQuietSwing * (path.since_last_batch / params_.noise_memory);
-  packet_time_ = std::min({faded, to_seconds(path.packet_time),
-                           to_seconds(path.arrival_gap) * (kUsualPacket / path.batch)});
+  const double gap = to_seconds(path.arrival_gap) * (kUsualPacket / path.batch) / kLeastGap;
+  // It takes several short gaps, since one can be chance.
+  const double passed = std::max(path.since_last_batch, Duration{}) / params_.noise_memory;
+  least_gap_ = std::clamp(std::max(gap, kQuietSwing), least_gap_ / 2, least_gap_ * (1 + passed));
+  packet_time_ =
+      std::min(least_gap_, to_seconds(std::min(kUsualPacket / Rate::bytes_per_second(rate), path.packet_time)));
 }
 
-// A queue that grows or drains is above the delay on one side only, and its humps slope on for another span.
-void PathNoise::measure_spikes(const Sample& latest, Duration span) {
+// A queue that grows or drains is above the delay on one side only, and its humps slope on for another span. What the
+// flow's own uneven sending adds is no noise either, or the fastest flow would measure the most.
+void PathNoise::measure_spikes(const Sample& latest, Duration span, double rate) {
   recent_.push_back(latest);
-  std::array<double, 5> delays{latest.delay};  // A span apart, with the latest first.
-  Time sent = latest.sent;
-  for (size_t back = 1; back < delays.size(); ++back) {
-    const size_t later = recent_.partition_point([&](const Sample& each) { return each.sent <= sent - span; });
+  std::array<Sample, 5> spaced{latest};
+  for (size_t back = 1; back < spaced.size(); ++back) {
+    const Time sent = spaced[back - 1].sent - span;
+    const size_t later = recent_.partition_point([&](const Sample& each) { return each.sent <= sent; });
     if (later == 0) return;
-    delays[back] = recent_[later - 1].delay;
-    sent = recent_[later - 1].sent;
+    spaced[back] = recent_[later - 1];
   }
-  while (recent_.front().sent < sent) recent_.pop_front();
-  if (latest.sent - sent > 4 * kWidestSpan * span) return;
-  const double slope = std::max(0.0, std::min(delays[1] - delays[0], delays[3] - delays[4]));
-  const double spike = std::clamp(delays[2] - std::max(delays[1], delays[3]) - slope, 0.0, kLongestSpike);
+  const auto& [last, after, middle, before, first] = spaced;
+  while (recent_.front().sent < first.sent) recent_.pop_front();
+  if (last.sent - first.sent > 4 * kWidestSpan * span) return;
+  const double slope = std::min(after.delay - last.delay, before.delay - first.delay);
+  const double even =
+      std::lerp(before.bytes, after.bytes, Seconds(middle.sent - before.sent) / (after.sent - before.sent));
+  const double explained = std::max({0.0, slope, (middle.bytes - even) / rate});
+  const double spike = std::clamp(middle.delay - std::max(before.delay, after.delay) - explained, 0.0, kLongestSpike);
   swing_measured_for_ =
       std::min(std::max(swing_measured_for_, kFirstMemory) + latest.time, params_.noise_memory.count());
   swing_ += std::min(1.0, latest.time / swing_measured_for_) * (kSwingInSpikes * spike - swing_);

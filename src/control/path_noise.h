@@ -34,9 +34,8 @@ class PathNoise {
 
   void on_resume();
   /// `delay` is the sample's queueing, less the time of the batches themselves. `link` is the most that the link's rate
-  /// may be, and `rate` the flow's best, both in bytes a second. `early` is the part of the delay that the batch met
-  /// only because it was sent ahead of its pace.
-  void on_sample(const PathEstimate& path, double delay, double link, double rate, double trip, double early = 0);
+  /// may be, and `rate` the flow's best, both in bytes a second. `bytes` is what the flow had sent before the batch.
+  void on_sample(const PathEstimate& path, double delay, double link, double rate, double trip, double bytes = 0);
 
   double mean() const;
   /// By how much the delay swings, with what a quiet link's own packets add.
@@ -53,10 +52,11 @@ class PathNoise {
     Time sent;
     double delay = 0;
     double time = 0;  ///< For which it stands.
+    double bytes = 0;
   };
 
-  void measure_spikes(const Sample& latest, Duration span);
-  void measure_packet_time(const PathEstimate& path);
+  void measure_spikes(const Sample& latest, Duration span, double rate);
+  void measure_packet_time(const PathEstimate& path, double rate);
   void measure_stalls(const PathEstimate& path, double link);
 
   const Params& params_;
@@ -72,7 +72,8 @@ class PathNoise {
   double samples_ = 50;
   double overtaken_ = 0;  // The part of the samples that later ones overtook.
   double swing_ = 0;
-  double packet_time_ = 1;  // On the link, at most.
+  double packet_time_ = 0;   // On the link, at most,
+  double least_gap_ = 1e-3;  // and the same by the arrivals alone.
   double swing_measured_for_ = 0;
   double stall_ = 0;
   double stall_measured_for_ = 0;

@@ -26,6 +26,8 @@ constexpr double kLeastFirstGap = 5e-3;
 constexpr double kFirstGrowth = 1.5;
 // A drain aims at this many levels below zero, so that a latecomer sees a path without any queue.
 constexpr double kBelowEmpty = 1.5;
+// A neighbour that is off its core leaves a flow alone for less than this.
+constexpr Duration kAloneFor = std::chrono::milliseconds(10);
 constexpr Duration kOverflowReports = std::chrono::milliseconds(100);  // A receiver's come at least this often.
 constexpr Duration kShortBuffer = std::chrono::microseconds(40);       // It limits a fast sender's lead.
 
@@ -51,9 +53,10 @@ double RateLaw::quiet_level() const {
 }
 
 // The queue that a flow of weight 1 holds by itself. The link's rate cancels in the price, so a starved flow, which
-// has not measured it, pays the same as the others. Flows measure unlike noise, so the level is flat at both ends.
+// has not measured it, pays the same as the others. Flows measure unlike noise, so the level rises gently, and then no
+// more.
 double RateLaw::level() const {
-  const double noisiness = std::pow(noise_.mean() / params_.middling_noise.count(), 3);
+  const double noisiness = std::pow(noise_.mean() / params_.middling_noise.count(), 1.5);
   const double fastness = std::clamp(2 * best_.sound() / (params_.fast_gbits * 1e9 / 8) - 1, 0.0, 1.0);
   const double by_swing = fastness * std::min(kMostFastLevels, noise_.swing() / kFastSwing);
   return quiet_level() * std::max(1 + params_.noisy_levels * noisiness / (1 + noisiness), by_swing);
@@ -74,7 +77,7 @@ void RateLaw::begin(const FlowSample& flow, Duration pause) {
   const PathEstimate& path = flow.path;
   part_ = std::min(flow.share.part, 1.0);
   best_.on_pause();
-  resumed_ = heard_ = flow.now;
+  resumed_ = heard_ = contended_ = flow.now;
   least_trip_ = (path.has_samples ? to_seconds(path.least_round_trip) : 1e-3) + 2 * kNicDelay;
   trip_ = (path.has_samples ? to_seconds(path.min_round_trip) : 1e-3) + 2 * kNicDelay;
   noise_.on_resume();
@@ -219,12 +222,12 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
   departures_.on_pace(to_seconds(flow.now - resumed_), pace_);
 
   const double lag = std::max(std::lerp(params_.lag, kHashedLag, noise_.hashed()) * trip_, 1.6 * kNicDelay);
-  const double delay = delay_of(path);
-  const Departures::Batch batch{to_seconds(path.sent - resumed_), to_seconds(path.since_last_batch), count(path.batch),
-                                delay};
-  const double early = batch.size >= packet_ / 2 ? departures_.on_batch(batch, share_, grain_ * share_) : 0;
-  const double best = std::max(peak(), share_);
-  noise_.on_sample(path, delay, link(), best, trip_, early / best);
+  const Departures::Batch batch{.sent = to_seconds(path.sent - resumed_),
+                                .since_last = to_seconds(path.since_last_batch),
+                                .size = count(path.batch) >= packet_ / 2 ? count(path.batch) : 0,
+                                .queue = delay_of(path)};
+  const double before = departures_.on_batch(batch, share_, grain_ * share_);
+  noise_.on_sample(path, batch.queue, link(), std::max(peak(), share_), trip_, before);
   // Batches that left together stand for the time over which the queue spreads them.
   const double spread = has_price_ && path.since_last_batch > Duration{}
                             ? to_seconds(noise_.sent() - resumed_) + noise_.queue() - departures_.latest()
@@ -261,9 +264,11 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
                             .is_hashed = noise_.hashed() > 0});
   losses_.on_queue(Seconds(std::max(queue_, noise_.queue())), Seconds(level), Seconds(trip_), Seconds(elapsed));
   // A flow that has sent ahead hears of a newcomer late, and through a long trip. It makes room at once.
-  if (is_uncontended_ && queue_ >= level / 2 && trip_ > 2 * (least_trip_ + level + to_seconds(path.both_ways)))
-    makes_room_until_ = flow.now + from_seconds(2 * trip_);
+  if (is_uncontended_ && queue_ >= level / 2 && flow.now - contended_ > kAloneFor &&
+      trip_ > 2 * (least_trip_ + level + to_seconds(path.both_ways)))
+    makes_room_until_ = flow.now + from_seconds(3 * trip_);
   is_uncontended_ = queue_ < level / 2 && !losses_.policer();
+  if (!is_uncontended_) contended_ = flow.now;
 
   delivered_ *= std::exp(-trips);
   const double most = std::max(ceiling(), contested(0));
@@ -288,7 +293,7 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
                             ? kFirstGrowth
                             : std::clamp((aim - predicted) * params_.loop_gain / (trip_ + lag) + growth, -0.8, 1.0);
   const bool makes_room = flow.now < makes_room_until_ && peak() > 0.9 * limit_;
-  pace_ = contested(std::min(makes_room ? limit_ / 2 : most, share_ * (1 + restrained(change))));
+  pace_ = contested(std::min(makes_room ? limit_ / 3 : most, share_ * (1 + restrained(change))));
 }
 
 // The queue is gone, so the flow whose turn it was has ended. This one opens again, as far as adds two levels to it.

@@ -67,7 +67,8 @@ class RateLaw final : public Controller {
   Contest contest_;
   double packet_ = 0;
   Time resumed_;
-  Time heard_;  // The latest timing, or the end of a pause.
+  Time heard_;      // The latest timing, or the end of a pause.
+  Time contended_;  // The latest timing with a queue, or that too.
   Time makes_room_until_ = Time::min();
   Time counts_losses_from_ = Time::min();
   uint64_t burst_number_ = 0;
