@@ -24,6 +24,10 @@ constexpr double kMostFastLevels = 3;
 constexpr double kLeastFirstGap = 5e-3;
 // The share lags by one and a half round trips, so this doubles it in each.
 constexpr double kFirstGrowth = 1.5;
+// On a long path, a shift moves the aim by up to this part of the round trip beyond a short one, and at most so far.
+constexpr double kReachInTrips = 0.8;
+constexpr double kShortTrip = 1e-3;
+constexpr double kLongestReach = 3e-3;
 // A drain aims at this many levels below zero, so that a latecomer sees a path without any queue.
 constexpr double kBelowEmpty = 1.5;
 // A neighbour that is off its core leaves a flow alone for less than this.
@@ -224,7 +228,7 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
   const double lag = std::max(std::lerp(params_.lag, kHashedLag, noise_.hashed()) * trip_, 1.6 * kNicDelay);
   const Departures::Batch batch{.sent = to_seconds(path.sent - resumed_),
                                 .since_last = to_seconds(path.since_last_batch),
-                                .size = count(path.batch) >= packet_ / 2 ? count(path.batch) : 0,
+                                .size = count(path.batch) >= packet_ / 2 && flow.shards == 1 ? count(path.batch) : 0,
                                 .queue = delay_of(path)};
   const double before = departures_.on_batch(batch, share_, grain_ * share_);
   noise_.on_sample(path, batch.queue, link(), std::max(peak(), share_), trip_, before);
@@ -293,7 +297,7 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
                             ? kFirstGrowth
                             : std::clamp((aim - predicted) * params_.loop_gain / (trip_ + lag) + growth, -0.8, 1.0);
   const bool makes_room = flow.now < makes_room_until_ && peak() > 0.9 * limit_;
-  pace_ = contested(std::min(makes_room ? limit_ / 3 : most, share_ * (1 + restrained(change))));
+  pace_ = contested(std::min(makes_room ? limit_ / 2 : most, share_ * (1 + restrained(change))));
 }
 
 // The queue is gone, so the flow whose turn it was has ended. This one opens again, as far as adds two levels to it.
@@ -309,7 +313,10 @@ double RateLaw::shift(double target) const {
   const double gain = (params_.shift - 1) * std::min(1.0, age_ / (2 * params_.shift));
   // A price that the queue has left far behind holds no flow back, unless only a drain has emptied it.
   const double price = holds_price() ? price_ : std::min(price_, std::max(1.5 * queue_, target));
-  return std::clamp(gain * (target - price), -target, target);
+  // A target that is short beside the round trip would move the shares by a few percent in each.
+  const double reach = std::min(kReachInTrips * (least_trip_ - kShortTrip), kLongestReach);
+  const double most = std::max(target, reach);
+  return std::clamp(gain * std::max(1.0, reach / std::max(target, price)) * (target - price), -most, most);
 }
 
 double RateLaw::contested(double pace) const {
