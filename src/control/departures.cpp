@@ -9,7 +9,7 @@ void Departures::restart() {
   paced_.clear();
   paced_.push_back({});
   last_ = {};
-  early_ = lost_ = 0;
+  early_ = size_ = lost_ = 0;
 }
 
 void Departures::on_pace(double now, double pace) {
@@ -27,15 +27,21 @@ double Departures::paced_until(double time) const {
 // A batch that went early met more queue, and a queue fell while the flow sent nothing. Neither changed its share.
 double Departures::on_batch(const Batch& batch, double share, double slack) {
   const double paced = paced_until(batch.sent);
-  if (batch.size == 0 || batch.sent < last_.sent) return paced;
-  const bool follows = last_.size > 0 && batch.sent - last_.sent < batch.since_last + 1e-7;
-  const double unused = follows ? paced - paced_until(last_.sent) - early_ - last_.size : 0;
-  early_ = std::clamp(-unused, 0.0, 2 * std::max(last_.size, slack));
-  if (unused > last_.size + slack) {
+  if (batch.sent < last_.sent) return paced;
+  const bool follows = size_ > 0 && batch.sent - last_.sent < batch.since_last + 1e-7;
+  if (!follows) used_ = paced;
+  const double unused = paced - used_;
+  if (unused > size_ + slack) {
+    const double counted = paced - paced_until(last_.sent) - early_;
     const double at_share = share * (batch.sent + batch.queue - last_.sent - last_.queue);
-    lost_ += std::clamp(unused + last_.size - at_share, 0.0, unused);
+    lost_ += std::clamp(std::min(counted - at_share, counted), 0.0, unused);
   }
   last_ = batch;
+  early_ = batch.size > 0 ? std::clamp(-unused, 0.0, 2 * std::max(size_, slack)) : 0;
+  if (batch.size > 0) {
+    size_ = batch.size;
+    used_ = paced + early_ + size_;
+  }
   return paced + early_;
 }
 

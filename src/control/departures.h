@@ -58,6 +58,8 @@ class Departures {
   Point earlier_;      // and those smoothed again. The slope between the two is the share.
   Batch last_;
   double early_ = 0;  // By how many bytes that batch was ahead of the pace.
+  double size_ = 0;   // Of the last that was no probe,
+  double used_ = 0;   // and the pace's integral at its end.
   double latest_ = 0;
   double lost_ = 0;  // Or never sent.
 };

@@ -25,6 +25,8 @@ constexpr double kQuietSwing = 55e-6;
 constexpr double kSwingInPackets = 0.85;
 // A quiet host's jitter leaves a packet at least this part of its time between two arrivals.
 constexpr double kLeastGap = 0.5;
+// Near a fast link's rate, it is at most this many times the mean stall.
+constexpr double kSwingInStalls = 4;
 // The mean of the spikes begins as if the path had been quiet for this long, and that of the stalls for half of it.
 constexpr double kFirstMemory = 0.04;
 // Stalls are a mean over this time and this many times themselves, since longer ones come more seldom.
@@ -47,10 +49,11 @@ RecentLeast::Mark RecentLeast::add(const Mark& mark, double span) {
 // Hashed paths' queues differ by a part of their length. As noise that would lift each flow's level by another amount,
 // and the least delay would be the emptiest path's.
 double PathNoise::hashed() const { return std::clamp(overtaken_ / kHashed - 1, 0.0, 1.0); }
-double PathNoise::mean() const {
-  return std::max(swing() - std::max(kQuietSwing, kSwingInPackets * packet_time_), 0.0) + stall_;
-}
+double PathNoise::quiet_swing() const { return std::max(kQuietSwing, kSwingInPackets * packet_time_); }
+double PathNoise::mean() const { return std::max(swing() - quiet_swing(), 0.0) + stall_; }
+double PathNoise::excess() const { return std::max(swing() + stall_ - quiet_swing(), 0.0); }
 double PathNoise::swing() const { return (1 - hashed()) * swing_; }
+double PathNoise::confirmed_swing() const { return std::min(swing(), kSwingInStalls * stall_); }
 double PathNoise::queue() const { return least_.delay; }
 
 void PathNoise::on_resume() {

@@ -38,8 +38,12 @@ class PathNoise {
   void on_sample(const PathEstimate& path, double delay, double link, double rate, double trip, double bytes = 0);
 
   double mean() const;
+  /// What a quiet link cannot have. It leaves out a host's short stalls too.
+  double excess() const;
   /// By how much the delay swings, with what a quiet link's own packets add.
   double swing() const;
+  /// The same as far as stalls confirm it, which only hosts cause.
+  double confirmed_swing() const;
   double queue() const;
   /// From 0 to 1, how surely the flow's packets take several paths with queues of their own.
   double hashed() const;
@@ -57,6 +61,7 @@ class PathNoise {
 
   void measure_spikes(const Sample& latest, Duration span, double rate);
   void measure_packet_time(const PathEstimate& path, double rate);
+  double quiet_swing() const;
   void measure_stalls(const PathEstimate& path, double link);
 
   const Params& params_;

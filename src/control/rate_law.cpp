@@ -31,7 +31,7 @@ constexpr double kLongestReach = 3e-3;
 // A drain aims at this many levels below zero, so that a latecomer sees a path without any queue.
 constexpr double kBelowEmpty = 1.5;
 // A neighbour that is off its core leaves a flow alone for less than this.
-constexpr Duration kAloneFor = std::chrono::milliseconds(10);
+constexpr Duration kAloneFor = std::chrono::milliseconds(30);
 constexpr Duration kOverflowReports = std::chrono::milliseconds(100);  // A receiver's come at least this often.
 constexpr Duration kShortBuffer = std::chrono::microseconds(40);       // It limits a fast sender's lead.
 
@@ -60,9 +60,9 @@ double RateLaw::quiet_level() const {
 // has not measured it, pays the same as the others. Flows measure unlike noise, so the level rises gently, and then no
 // more.
 double RateLaw::level() const {
-  const double noisiness = std::pow(noise_.mean() / params_.middling_noise.count(), 1.5);
+  const double noisiness = std::pow(noise_.excess() / params_.middling_noise.count(), 1.5);
   const double fastness = std::clamp(2 * best_.sound() / (params_.fast_gbits * 1e9 / 8) - 1, 0.0, 1.0);
-  const double by_swing = fastness * std::min(kMostFastLevels, noise_.swing() / kFastSwing);
+  const double by_swing = fastness * std::min(kMostFastLevels, noise_.confirmed_swing() / kFastSwing);
   return quiet_level() * std::max(1 + params_.noisy_levels * noisiness / (1 + noisiness), by_swing);
 }
 
@@ -284,14 +284,17 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
   share_ = std::clamp(std::min(departures_.share(lag), seen), std::min(least, most), most);
 
   const Drain& drain = contest_.drain();
-  if (!drain.is_draining() && !drain.is_refilling(path.sent, Seconds(trip_)))
-    share_ = std::max(share_, std::min(most, reopening()));
+  const bool is_refilling = drain.is_refilling(path.sent, Seconds(trip_));
+  if (!drain.is_draining() && !is_refilling) undrained_ = share_ = std::max(share_, std::min(most, reopening()));
+  // The queue that a drain has emptied says nothing of the share.
+  if (drain.is_draining() && queue_ > target_ / 2) undrained_ = share_;
+  if (!drain.is_draining() && is_refilling && queue_ < target_ / 2)
+    share_ = std::max(share_, std::min(most, undrained_));
 
   const double target = target_ = level * std::exp((log_weight() + std::log(link() / share_)) / params_.steepness);
   const double aim = drain.is_draining() ? -kBelowEmpty * quiet_level() : target + shift(target);
   const double predicted = departures_.predicted_queue(share_);
-  const bool is_drained =
-      drain.is_draining() || (price_ > params_.empty_queue * target && drain.is_refilling(path.sent, Seconds(trip_)));
+  const bool is_drained = drain.is_draining() || (price_ > params_.empty_queue * target && is_refilling);
   const double growth = is_drained ? 0 : growth_while_empty(target, trips);
   const double change = is_starting_ && queue_ < level / 4
                             ? kFirstGrowth

@@ -77,6 +77,7 @@ class RateLaw final : public Controller {
   double bridge_ = 0;  // For how long the flow keeps its pace without a reply.
 
   double share_ = 0;
+  double undrained_ = 0;  // That, before a drain had emptied the queue.
   double pace_ = 0;
   double delivered_ = 0;  // In about the last round trip.
   double usual_ = 0;      // The rate with which the last burst says to open.
