@@ -21,10 +21,10 @@ ProgressExchange::ProgressExchange(Context& context, Send send) : context_(conte
   context.notes.set_progress_handlers({answer, [this](const Address& /*asked*/, ByteSpan note) { read(note); }});
 }
 
-TaskHandle ProgressExchange::join(JobMembers members) {
+TaskHandle ProgressExchange::join(const JobMembers& members) {
   if (members.rank < 0 || members.rank >= members.size || !members.peer_of)
     throw Error(ErrorCode::invalid_argument, "a job needs peer_of, and a rank from 0 to below its size");
-  auto job = std::make_shared<const JobMembers>(std::move(members));
+  auto job = std::make_shared<const JobMembers>(members);
   std::erase_if(jobs_, [](const auto& each) { return each.expired(); });
   if (job->size > 2) jobs_.push_back(job);  // Two hear all in their Acks.
   due_ = context_.clock.now();

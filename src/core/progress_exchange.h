@@ -22,7 +22,7 @@ class ProgressExchange {
   ProgressExchange(Context& context, Send send);
 
   /// As Transport::join_job().
-  TaskHandle join(JobMembers members);
+  TaskHandle join(const JobMembers& members);
   /// It needs no timer, since a burst that loses time keeps its endpoint busy.
   void poll() {
     if (context_.clock.now() >= due_) ask();

@@ -58,7 +58,7 @@ class ApplicationTransport final : public Transport {
   std::unique_ptr<ReceiveStream> open_receiver(std::string name, ReceiverOptions options) override;
   void declare_burst(Bytes size) override;
   void set_computing(bool is_computing) override;
-  TaskHandle join_job(JobMembers members) override { return core()->join_job(std::move(members)); }
+  TaskHandle join_job(const JobMembers& members) override { return core()->join_job(members); }
   void set_bids(const Bids& bids) override;
   uint64_t extend_digest(uint64_t digest, ByteSpan bytes) const override;
   void invite(const Address& peer, std::string_view stream) override { core()->invite(peer, stream); }
