@@ -23,6 +23,8 @@ constexpr double kSwingInSpikes = 7.5;
 constexpr double kQuietSwing = 55e-6;
 // On a slow link it is this part of the time of a packet.
 constexpr double kSwingInPackets = 0.85;
+// Timers add less to a jumbo frame's time, so this part of that is enough.
+constexpr double kSwingInJumbos = 0.35;
 // A quiet host's jitter leaves a packet at least this part of its time between two arrivals.
 constexpr double kLeastGap = 0.5;
 // Near a fast link's rate, it is at most this many times the mean stall.
@@ -49,14 +51,15 @@ RecentLeast::Mark RecentLeast::add(const Mark& mark, double span) {
 // Hashed paths' queues differ by a part of their length. As noise that would lift each flow's level by another amount,
 // and the least delay would be the emptiest path's.
 double PathNoise::hashed() const { return std::clamp(overtaken_ / kHashed - 1, 0.0, 1.0); }
-double PathNoise::quiet_swing() const { return std::max(kQuietSwing, kSwingInPackets * packet_time_); }
+double PathNoise::quiet_swing() const { return std::max(kQuietSwing, swing_in_packets_ * packet_time_); }
 double PathNoise::mean() const { return std::max(swing() - quiet_swing(), 0.0) + stall_; }
 double PathNoise::excess() const { return std::max(swing() + stall_ - quiet_swing(), 0.0); }
 double PathNoise::swing() const { return (1 - hashed()) * swing_; }
 double PathNoise::confirmed_swing() const { return std::min(swing(), kSwingInStalls * stall_); }
 double PathNoise::queue() const { return least_.delay; }
 
-void PathNoise::on_resume() {
+void PathNoise::on_resume(Bytes packet) {
+  swing_in_packets_ = std::max(kSwingInPackets, kSwingInJumbos * (packet / kUsualPacket));
   first_delay_ = {};
   recent_.clear();
   queues_.clear();

@@ -32,7 +32,7 @@ class PathNoise {
  public:
   explicit PathNoise(const Params& params) : params_(params) {}
 
-  void on_resume();
+  void on_resume(Bytes packet = kUsualPacket);
   /// `delay` is the sample's queueing, less the time of the batches themselves. `link` is the most that the link's rate
   /// may be, and `rate` the flow's best, both in bytes a second. `bytes` is what the flow had sent before the batch.
   void on_sample(const PathEstimate& path, double delay, double link, double rate, double trip, double bytes = 0);
@@ -65,6 +65,7 @@ class PathNoise {
   void measure_stalls(const PathEstimate& path, double link);
 
   const Params& params_;
+  double swing_in_packets_ = 0;
   double clock_ = 0;  // It stands still in a stall, and hardly moves while the batches that were held arrive.
   Time last_sent_;
   double last_delay_ = 0;

@@ -84,7 +84,7 @@ void RateLaw::begin(const FlowSample& flow, Duration pause) {
   resumed_ = heard_ = contended_ = flow.now;
   least_trip_ = (path.has_samples ? to_seconds(path.least_round_trip) : 1e-3) + 2 * kNicDelay;
   trip_ = (path.has_samples ? to_seconds(path.min_round_trip) : 1e-3) + 2 * kNicDelay;
-  noise_.on_resume();
+  noise_.on_resume(flow.packet);
   losses_.restart(flow.now);
   last_burst_.begin_next(flow.now);
   const bool has_computed = pause > 16 * path.smoothed_round_trip;
