@@ -13,7 +13,7 @@ struct FlowFacts {
   int trunks = 1;  ///< The links between routers, where the flow may meet other jobs.
   Rate stated;     ///< Its NIC's rate, or zero if nobody states it.
   Seconds round_trip{};
-  bool has_room = true;  ///< Its queue is short beside the buffer.
+  bool has_room = true;  ///< Its queue is short beside the buffer, and it has lost nothing lately.
 };
 
 /// One flow's part of its job's claim on the network. Flows on a link share it in the ratio of their weights.

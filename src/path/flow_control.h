@@ -55,7 +55,7 @@ class FlowControl {
   Duration on_timing(const DelaySample& timing);
   /// These three are for bulk data only.
   void on_received(Bytes size, Time sent);
-  void on_lost(Bytes size, Time sent) { outcomes_.push_back({Fate::lost, size * whole_.count(), sent}); }
+  void on_lost(Bytes size, Time sent);
   void on_spurious_loss(Time sent) { outcomes_.push_back({Fate::spurious, Bytes(), sent}); }
   void on_receiver_overflow();
   /// Call this when the flow has gained or lost a NIC. The rate must be above zero.
@@ -76,6 +76,7 @@ class FlowControl {
   std::optional<Rate> joint_limit() const;
   Duration grain() const;
   Duration batch_grain() const;
+  bool has_room() const;
   FlowSample sample() const;
   void report_ack();
   Bytes window() const { return std::min(allowance_.window, demand_.receiver_window); }
@@ -108,6 +109,7 @@ class FlowControl {
   Bytes most_backlog_;     // Since that was last zero.
   bool is_paced_ = true;
   Time last_received_;
+  Time last_lost_ = Time::min();
   Time spreads_window_until_ = Time::min();
   std::optional<Time> last_active_;  // When bulk data was last waiting or in flight.
 };
