@@ -129,7 +129,8 @@ void Contest::count_overflow() {
   if (!overflows_.count(law_)) return;
   trust_ *= kTrustKept;
   // A newcomer among claims sees their drains succeed, and would starve while it counted.
-  const bool is_newcomer = age_ > kCollidingTrips && !is_settled() && trust_ == 0 &&
+  // Across several trunks, the flows of one wide job that begin together look the same.
+  const bool is_newcomer = law_.trunks == 1 && age_ > kCollidingTrips && !is_settled() && trust_ == 0 &&
                            law_.least > kOverflowInUsuals * law_.trunks * law_.usual();
   if (overflows_.take_proof(law_, trust_) || is_newcomer) convict();
 }
