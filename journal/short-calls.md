@@ -85,6 +85,35 @@ A chunk that came before its buffer was posted got memory from the heap, which g
 A rank's own block was copied two chunks at a time, which woke a lane. It now does so only with over 8 MB left. One at a time throughout took 100 MB to 1.35 of its time.
 Together they took all-gathers and all-to-alls of 730 KB within a host to 0.76 and 0.82, and the CPU time of 11 MB to 0.64.
 
+## Together
+
+The builds before and after this work ran by turns, three times each, on a quiet machine with 32 cores. The rig's parts ran side by side on four cores each. The later build also has that day's changes to the law. Cells give ours over the best peer's.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| C++ bulk calls against MPI: time | 1.45, 1.42, 1.43 | 1.38, 1.41, 1.35 | 0.9 |
+| CPU time | 1.84, 1.81, 1.83 | 1.70, 1.75, 1.68 | 1.2 |
+| The worst | 4.8, 4.6, 4.7 | 5.0, 4.4, 5.6 | 2 |
+| PyTorch's against Gloo: time | 0.51, 0.50, 0.47 | 0.52, 0.46, 0.51 | 0.45 |
+| CPU time | 0.83, 0.82, 0.78 | 0.83, 0.74, 0.82 | 0.65 |
+| The worst | 2.5, 2.4, 2.8 | 2.8, 1.9, 1.9 | 1.2 |
+| A sum of 52 KB among four hosts | 5.4, 6.4, 5.3 | 5.2, 3.4, 3.3 | 2.5 |
+| A float16 sum of 4.7 MB against our float32 one, on one host | 0.96, 1.15, 0.95 | 1.03, 1.07, 1.07 | 1.25 |
+| PyTorch's CPU time for 17 MB at 1 Gbit/s | 3.0, 2.8, 2.8 | 2.8, 2.6, 3.0 | |
+| At 2 Gbit/s | 2.3, 3.3, 2.9 | 1.9, 1.7, 3.1 | 1.4 |
+| At 5 Gbit/s | 4.0, 2.2, 2.0 | 2.3, 2.6, 2.1 | 1.4 |
+| CPU time in real DDP, against CUBIC | 2.6, 2.7, 2.8 | 3.0, 3.4, 2.8 | 2 |
+| The same in s/GB | 6.5, 6.5, 5.5 | 5.4, 5.4, 5.8 | |
+
+**Only the float16 target is met, and it was before.** These are the causes, as far as they were traced.
+
+- Between unshaped hosts, bulk calls take twice MPI's time, which is near the roofline above. The worst are transfers of 730 KB, mostly sends, which end before a second lane wakes.
+- The sum of 52 KB still sends 12 datagrams in four steps, two of which are its closing barrier.
+- Up to 2 Gbit/s the CPU time is that of waking for each batch or packet. Above 3, it is that of polling.
+- One run at 2 Gbit/s gained nothing. It probably polled again, since this shaper's bucket alone lifts a sound span to 2.7 Gbit/s. That was not traced.
+
+A stream through C costs what it does through C++. Python adds 10 µs to each small message, and a seventh to 3 MB. PyTorch adds 25 to 70 µs to a short call. The NCCL plugin was not timed again.
+
 ## What failed
 
 The first three are in [one patch](alternatives/batches-and-passes.patch).
