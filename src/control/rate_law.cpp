@@ -36,6 +36,8 @@ constexpr Duration kOverflowReports = std::chrono::milliseconds(100);  // A rece
 constexpr Duration kShortBuffer = std::chrono::microseconds(40);       // It limits a fast sender's lead.
 
 double count(Bytes size) { return static_cast<double>(size.count()); }
+// From 0 to 1, and a half at 1.
+double saturating(double value, double power) { return 1 - 1 / (1 + std::pow(value, power)); }
 // One short queue does not undo a run of empty ones.
 double broken(double run, double trips) { return run * std::max(0.0, 1 - 4 * trips); }
 
@@ -60,10 +62,11 @@ double RateLaw::quiet_level() const {
 // has not measured it, pays the same as the others. Flows measure unlike noise, so the level rises gently, and then no
 // more.
 double RateLaw::level() const {
-  const double noisiness = std::pow(noise_.excess() / params_.middling_noise.count(), 1.5);
+  const double by_noise = params_.noisy_levels * saturating(noise_.excess() / params_.middling_noise.count(), 1.5) +
+                          params_.stolen_levels * saturating(noise_.excess() / params_.stolen_noise.count(), 3);
   const double fastness = std::clamp(2 * best_.sound() / (params_.fast_gbits * 1e9 / 8) - 1, 0.0, 1.0);
   const double by_swing = fastness * std::min(kMostFastLevels, noise_.confirmed_swing() / kFastSwing);
-  return quiet_level() * std::max(1 + params_.noisy_levels * noisiness / (1 + noisiness), by_swing);
+  return quiet_level() * std::max(1 + by_noise, by_swing);
 }
 
 void RateLaw::on_resume(const FlowSample& flow, Duration pause) {
