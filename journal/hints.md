@@ -100,8 +100,8 @@ CUBIC took 3 core seconds for each GB here, where the study had 2.2, so the last
 | `hsdp`, `unlike-ddp` | They lose about what equal shares do. They were not traced further, and nor were blocking FSDP and 10 Gbit/s. |
 | CPU time | Batches of 0.5 ms and one probe in a millisecond save about a quarter: 9.0 to 6.6 in `ddp`, and 11.0 to 8.2 in `buckets`. With the low level they also bring more false contests. |
 
-Two of the hints' tests pass or fail with small changes of the law, and fail as it was left: that of two models, and `FalseHint.BuysNoShare/ComputesOnlyForAnInstant`.
-That lie cuts a burst wherever half of a bucket has arrived, and has gained 2% to 5% of its wait. Try asking that the whole backlog has drained before a true begins a burst.
+Two of the hints' tests had no margin until groups stated each call whole: two models now lose 0.5 of what they do under `fair`, and no false hint gains anything.
+Jobs with a bucket for each layer gain from a higher level, and not from other weights while they compute: they lost 31 ms a step, 21 with ten times all weights, and 29 to 37 with a least weight, other powers, or progress counted in bytes handed over.
 
 ## Wrong guesses, and what failed
 

@@ -38,6 +38,7 @@ The rows build on each other, and the first sprints were multiples of the burst'
 - **A sprint costs its neighbours.** In every late burst it made 4 bursts late in `unlike` for none, and 24 in `long-trip` for 13. One that went on while the rate rose made bursts of 8 ms late on 8 seeds of 20, for none. So it is short and rare.
 - **So does a guess.** With the first guess lasting a whole burst, or a flat doubt of 2, a `fair` neighbour took 1.6 shares, for 1.4.
 - **It needs room.** It pauses while the queue is over a quarter of the budget, so on noisy paths it seldom acts.
+  It also needs a second without loss: with 1% lost on every cable, one sprint began a contest that never ended, and 2 seeds of 12 ran at 1.08 and 1.15 for 1.02. A pause of 40 round trips left one.
 - **Before any rate is measured,** a burst used to take its link for 1 Gbit/s, and so had its whole floor at once on a slower one. A weight of 1 took the row `crowd` from 1.19 to 1.04, and its loss from 4.1% to 0.13%.
   That weight must grow with the wait, or a first burst on three busy trunks takes 2.7 shares, and a small one 1.8.
 
@@ -47,6 +48,14 @@ The rows build on each other, and the first sprints were multiples of the burst'
 | --- | --- |
 | Sprints at random points, so that they do not meet | 7 late on 36 seeds, as without. |
 | A size's weight by a third of the last burst's real time, which needs no rate | 1 late for 7, but `overload` ran at up to 2.02 for 1.94, since its jobs fell out of order. |
+| A doubt only in a job's first four bursts | `overload` needs no more, and 60 random links had fewer late bursts. But three other tests failed, whose long-lasting collisions the doubt eases. |
+| [A rate that leaves out bunched acks](alternatives/best-rate-without-bunched-acks.patch) | The best rate reads up to 1.3 times the link's where round trips swing. Without that, floors come later, and six marginal tests failed. |
+| A floor that waits 2 to 4 ms longer, as the bound allows | Nothing for FSDP's bursts of 3 ms. |
+| No sprints where 10 ms are under four round trips | A job that pauses on a long path had 5% of its bursts late, and its test allows 3%. |
 | Packet trains | Not built. A shaper's bucket or a host's batching can make a train read several times too high, and too high a rate ends the turns for good. |
 
-**What is left.** The first burst still guesses four times its best rate. A burst of a few round trips is over before a sprint could act, and measures only what its opening reaches.
+**A wrong guess.** Late first bursts in `crowded-pod` and `mesh-200` were put down to sprints, and then to the weight before a rate is measured. They stayed with both off. The flows of a wide ring had taken their own first queue for TCP's.
+
+On 36 seeds that no tuning used, `overload` has a mean worst of 1.14 and at most 1.22.
+
+**What is left.** The best rate can read too high. The first burst still guesses four times its best rate. A burst of a few round trips is over before a sprint could act, and measures only what its opening reaches.
