@@ -54,6 +54,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [switch-class](switch-class.md) | Mark the data, and run no guard where the operator gives it a class. | Stands |
 | [level-beside-tcp](level-beside-tcp.md) | In the new law, let the level follow the queue that outlasts a drain. | Replaced by hard-drain-test |
 | [hard-drain-test](hard-drain-test.md) | Compete only once a queue has outlasted every flow's drain, and then claim a window. | A patch |
+| [false-contests](false-contests.md) | Make a draining flow really yield, and let claims end their contest together. | In use |
 | [real-machines](real-machines.md) | Ask four machines whether jobs take turns and collectives beat TCP. | Mostly they do not |
 | [late-bursts](late-bursts.md) | Let every estimate recover, and tell a cable's loss and a crowd's queue by evidence. It ends with the next steps. | Stands |
 | [false-claims](false-claims.md) | Discount signs of TCP during a flood and on a long path. No fallback to an equal share. | Stands |

@@ -32,6 +32,7 @@ The other entries:
 | `fitted-law/` | 20deb52 | Release 0.1's `src/control` | [The small law](../small-law.md) |
 | `contest-by-loss.patch`, `contest_by_claim.cpp` | None | Listings | [The new law beside TCP](../level-beside-tcp.md) |
 | `contest_by_suspicion.cpp`, `contest_by_residue.cpp`, `claim_of_a_rate.cpp` | None | Listings | [A hard test for TCP](../hard-drain-test.md) |
+| `contest-on-trial.patch` | None | Listings | [False contests](../false-contests.md) |
 | `guard_by_experience.cpp` | 83409e6 | A listing | [Beside CUBIC](../beside-cubic.md) |
 | `guard_by_ledger.cpp` | 8b72453 | A listing | [Beside CUBIC](../beside-cubic.md) |
 | `guard_by_patience.cpp`, `guard_searched_family.cpp` | 3f3566a | Listings | [Asking before claiming](../trust.md) |
