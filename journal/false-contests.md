@@ -61,6 +61,7 @@ A moving queue trades against overloads of rings between noisy machines. With lo
 | Change | Gain | Cost |
 | --- | --- | --- |
 | Behind fewer than five levels, the period is up to five times as long. | `vm-caps` 1.068 to 1.025, where no drains give 1.027. `busy-hosts` 1.069 to 1.051. | A neighbour with a higher level holds its queue for longer. The busy crowd has 15% late for 10%. |
+| A flow that has just missed a drain joins the next at a slight fall. | Long periods drift apart, so one flow shortened the queue alone each time. A latecomer's floor stayed 40 µs high, and it had a third more than its share. | Shorter periods cured that too, but gave `vm-caps` 1.034 for 1.023. |
 | A flow on three trunks or more does not drain their usual queues. | `cluster-on-a-shallow-chain`: 0.9% late to 0.5% | None was seen. With two trunks, `loaded-chain` had a late burst. |
 
 Blocking FSDP jobs lose 76 ms in an iteration, and 72 with no drains. `fair` gains as much.

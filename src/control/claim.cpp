@@ -79,7 +79,7 @@ void Claim::fall_behind(const LawView& law, Seconds time) {
 }
 
 double Claim::turn(const LawView& law) const {
-  if (overflows_.is_shallow(law)) return 1;  // There one claim loses as much.
+  if (overflows_.is_shallow(law) || overflows_.is_middling(law)) return 1;  // There one claim loses as much.
   return std::exp(kTurnSlope * (done_ - 0.5) * std::clamp(throughput_.lasting_loss() / kCrowdedLoss - 1, 0.0, 1.0));
 }
 

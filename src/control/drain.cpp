@@ -24,7 +24,10 @@ constexpr double kShortInLevels = 0.7;
 // A flow joins the others' drain when the queue falls to this part of its top,
 constexpr double kFall = 0.45;
 // or among claims to this part, since one of several cannot lower it further.
-constexpr double kFallAmongClaims = 0.8;
+constexpr double kSlightFall = 0.8;
+// So does a flow from this part of its period on, if another has shortened the queue alone just before it came due.
+// That could go on for ever, and a latecomer would never see the empty path.
+constexpr double kNearlyDue = 0.85;
 // This part counts as short, since a slow flow times few packets. A claim was most of the queue itself.
 constexpr double kDeepFall = 0.35;
 constexpr double kDeepFallOfClaim = 0.15;
@@ -131,13 +134,16 @@ void Drain::wait(const LawView& law) {
   const bool is_vain = (law.trunks > 2 || (law.is_hashed && stance_.is_calm)) && !stance_.competes &&
                        law.least < law.trunks * law.usual() * law.slowness();
   if (law.least < short_queue(law) || is_vain) {
+    has_just_missed_ |= phase_ > kNearlyDue && !is_vain;
     if (!stance_.competes) phase_ = 0;
     top_ = {};
     return;
   }
   if (ended_ < law.sent - to_duration(law.trip / 2)) top_ = std::max(top_, std::min(law.queue, law.least));
-  if (phase_ < 1 && law.queue >= (stance_.is_among_claims ? kFallAmongClaims : kFall) * top_) return;
+  const bool is_eager = stance_.is_among_claims || (has_just_missed_ && phase_ > kNearlyDue);
+  if (phase_ < 1 && law.queue >= (is_eager ? kSlightFall : kFall) * top_) return;
   is_draining_ = true;
+  has_just_missed_ &= phase_ < 1;
   is_due_ = phase_ >= (stance_.competes ? 0.5 : 1);
   if (is_due_) phase_ = 0;
   trips_ = falling_trips_ = 0;

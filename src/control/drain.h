@@ -65,6 +65,7 @@ class Drain {
   Seconds top_{};               // The longest queue since it was short.
   Seconds top_trip_{};          // The longest round trip since then.
   double stood_both_ways_ = 0;  // In round trips.
+  bool has_just_missed_ = false;
   bool is_draining_ = false;
   Time ended_ = Time::min();
 

@@ -41,7 +41,7 @@ void OverflowWatch::on_timing(const LawView& law, double periods, bool competes)
 }
 
 void OverflowWatch::on_emptied(const LawView& law) {
-  if (!is_shallow(law) && buffer_ < kMiddlingLevels * law.trunks * law.quiet_level) count_ = 0;
+  if (is_middling(law)) count_ = 0;
 }
 
 bool OverflowWatch::count(const LawView& law) {
@@ -60,6 +60,9 @@ bool OverflowWatch::take_proof(const LawView& law, double trust) {
 
 bool OverflowWatch::is_shallow(const LawView& law) const {
   return std::max(buffer_, longest_) < kShallowLevels * law.quiet_level;
+}
+bool OverflowWatch::is_middling(const LawView& law) const {
+  return !is_shallow(law) && buffer_ < kMiddlingLevels * law.trunks * law.quiet_level;
 }
 bool OverflowWatch::is_deep(const LawView& law) const { return buffer_ > kDeepBuffer * Drain::short_queue(law); }
 bool OverflowWatch::is_full(const LawView& law) const { return buffer_ > Seconds{} && law.least > kFull * buffer_; }

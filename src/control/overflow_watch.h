@@ -23,6 +23,8 @@ class OverflowWatch {
   /// The queue at the latest losses.
   Seconds buffer() const { return buffer_; }
   bool is_shallow(const LawView& law) const;
+  /// It is not shallow, but urgent bursts overflow it by themselves.
+  bool is_middling(const LawView& law) const;
   bool is_deep(const LawView& law) const;
   bool is_full(const LawView& law) const;
   bool is_nearly_full(const LawView& law) const;
