@@ -12,7 +12,7 @@ set(clockless_tests audit base baselines burst_learner central control figures l
 # The thread sanitizer has nothing to find in the tests of parts that start no thread.
 set(threaded_tests shared_memory runtime collective capi nccl transfer)
 # These play many seeds, which takes minutes under a sanitizer. Their neighbours run the same code.
-set(many_seeds "*Sharing.FairGivesEqualShares*:*NeighbourOnBuffer*:*SmallCollectives*Three*:Training/*Styles*:SumsInTurn.TheSmallOne*:*EveryThreshold*:EverySuccession*:*TheFaultsOfOneHost*/1:*TheFaultsOfOneHost*/2:*TheFaultsOfOneHost*/3")
+set(many_seeds "Turns.AJobThatChanges*:*Sharing.FairGivesEqualShares*:*NeighbourOnBuffer*:*SmallCollectives*Three*:Training/*Styles*:SumsInTurn.TheSmallOne*:*EveryThreshold*:EverySuccession*:*TheFaultsOfOneHost*/1:*TheFaultsOfOneHost*/2:*TheFaultsOfOneHost*/3")
 
 add_custom_target(sanitized_tests DEPENDS taketurns_program)
 if(TAKETURNS_SANITIZE STREQUAL thread)

@@ -8,7 +8,7 @@ endfunction()
 # In virtual time
 takes(150 Neighbour.AnOverloadOfTaketurnsFlowsIsNotMistakenForOne EcmpMesh.TakesTurnsWithinTheBound)
 takes(110 ShippedScenario.KeepsAllFourPromises/relaunch Overload.LateStartersWaitTheirTurn BusyHost.FourJobsTakeTurns)
-takes(140 Turns.AJobThatChangesFindsItsTurnWithinTenIterationsAndTheOthersKeepTheirBound)
+takes(60 Turns.AJobThatChangesFindsItsTurnWithinTenIterationsAndTheOthersKeepTheirBound)
 takes(100 AgreementStates.NoneHasTwoDecisions Sampled.EveryBurstKeepsTheBound/jobs_on_a_chain)
 takes(100 ReusedNames.MeetInTheirOrderThoughSomeAreClosedBeforeTheyHaveJoined)
 takes(60 NeighbourOnBuffer.BothSidesKeepTheirShare/1ms comparison.comparison comparison.robustness)

@@ -183,7 +183,8 @@ Played play(int jobs, uint64_t seed, Policy policy) {
 
 TEST(Turns, AJobThatChangesFindsItsTurnWithinTenIterationsAndTheOthersKeepTheirBound) {
   const Played alone = play(1, 1, Policy::taketurns);
-  constexpr int kSeeds = 5;
+  // Over five seeds, `fair` may lose so little by chance that perfect turns would not halve it.
+  constexpr int kSeeds = 30;
   std::map<Policy, std::array<double, 2>> lost;
   for (const Policy policy : {Policy::taketurns, Policy::fair}) {
     for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
