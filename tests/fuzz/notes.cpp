@@ -43,7 +43,6 @@ void parse(const ByteSpan bytes) {
   if (const auto ports = read_offer(bytes); !ports.empty() && !std::ranges::equal(write_offer(ports).bytes, bytes))
     std::abort();
   take_record<PeerNews>(rest = bytes);
-  take_record<ProgressNote>(rest = bytes);
   take_record<Whereabouts>(rest = bytes);
   try {
     identity_of(std::string(reinterpret_cast<const char*>(bytes.data()), bytes.size()));
@@ -57,6 +56,33 @@ void parse(const ByteSpan bytes) {
   if (const auto envelope = take_record<Envelope>(rest = bytes)) {
     const Blob once = encode(*envelope);
     if (encode(take_record<Envelope>(rest = once).value()) != once) std::abort();
+  }
+}
+
+/// Notes about the job's progress arrive at any point of an endpoint's bursts.
+void follow_progress(FuzzedDataProvider input) {
+  BurstTracker bursts;
+  JobStanding job(bursts, 4ms);
+  std::array<BurstPart, 2> parts;
+  for (Time now; input.remaining_bytes() > 0; now += 1us * (input.ConsumeIntegral<uint8_t>() << input.ConsumeBool())) {
+    BurstPart& part = parts[input.ConsumeBool() ? 1 : 0];
+    const Bytes size(int64_t{1} << input.ConsumeIntegralInRange(0, 32));
+    const int event = input.ConsumeIntegralInRange(0, 5);
+    if (event == 0) bursts.declare(size, now);
+    if (event == 1) bursts.on_queued(part, size, now);
+    if (event == 2 && part.backlog > Bytes()) bursts.on_acknowledged(part, std::min(size, part.backlog), now);
+    if (event == 1 || event == 2) job.follow(part);
+    if (event == 3) job.on_round_trip(1ns * size.count());
+    if (event >= 4) {
+      const auto chosen = input.ConsumeBytes<std::byte>(input.ConsumeIntegralInRange(0, 32));
+      ByteSpan bytes = chosen;
+      if (const auto note = take_record<ProgressNote>(bytes); note && note->news) job.on_news(*note->news, now);
+    }
+    Blob answer;
+    append_record(answer, ProgressNote{.news = job.news(now)});
+    ByteSpan rest = answer;
+    const double slowest = job.slowest(now);
+    if (!take_record<ProgressNote>(rest) || !(slowest >= 0 && slowest <= 1) || job.news_interval() <= 0s) std::abort();
   }
 }
 
@@ -95,6 +121,7 @@ void play(FuzzedDataProvider input) {
           {{0, 2, 1}, {5, 'w', 'o', 'r', 'l', 'd', 0}, {0}, {1, 1, 1, 1}}};
       for (uint8_t& byte : chosen) byte %= byte < 192 ? 3 : 12;
       chosen.insert(chosen.begin(), kBeginnings[layer].begin(), kBeginnings[layer].end());
+      if (layer == 0 && chosen.back() == 0) chosen.front() = kProgressNoteMark;
     }
     const ByteSpan bytes = std::as_bytes(std::span(chosen));
     hosts[1].run([&] {
@@ -112,6 +139,7 @@ void play(FuzzedDataProvider input) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const taketurns::ByteSpan bytes = std::as_bytes(std::span(data, size));
   taketurns::collective::parse(bytes);
+  taketurns::collective::follow_progress({data, size});
   // A whole job takes a thousand times as long.
   if (taketurns::extend_crc(0, bytes) % 256 == 0) taketurns::collective::play({data, size});
   return 0;
