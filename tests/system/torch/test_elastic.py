@@ -197,6 +197,8 @@ def reconfigure():
         dist._reconfigure(uuid, [handles[2], handles[0]]).wait()
         assert first_ranks() == [2, 0]
         assert backend.get_error() == ErrorType.SUCCESS
+        ranks.tell(f"{rank} has checked {uuid}")  # The other's next step ends this group.
+        ranks.hear(f"{2 - rank} has checked {uuid}")
     dist.destroy_process_group()
 
 
@@ -364,6 +366,34 @@ def reconfigure_after_a_late_survivor(late):
 @pytest.mark.parametrize("late", [0, 1])
 def test_reconfiguring_may_be_tried_again_after_a_survivor_was_late(late):
     ranks.run(reconfigure_after_a_late_survivor, 3, late, ends_badly=[2])
+
+
+def reconfigure_again_at_once():
+    """A group that has been left, or has failed to join, takes seconds to close while its other ranks are frozen."""
+    rank, store, goes_on = start_reconfigurable(3)
+    handles = [store.get(f"handle {each}").decode() for each in range(3)]
+    assert goes_on(1, [0, 1, 2])
+    store.set(f"process {rank}", str(os.getpid()))
+    if rank == 0:
+        frozen = [int(store.get(f"process {each}")) for each in (1, 2)]
+        for process in frozen:
+            os.kill(process, signal.SIGSTOP)
+        try:
+            assert goes_on(3, [0])
+            for uuid in (1, 2, 2):
+                with pytest.raises(RuntimeError, match="timed out"):
+                    dist._reconfigure(uuid, handles, timeout=timedelta(seconds=0.5)).wait()
+        finally:
+            for process in frozen:
+                os.kill(process, signal.SIGCONT)
+        ranks.tell("tried")
+    ranks.hear("tried")
+    assert goes_on(4, [0, 1, 2])
+
+
+@needs("_reconfigure")
+def test_reconfiguring_may_be_tried_again_at_once_with_the_same_uuid():
+    ranks.run(reconfigure_again_at_once, 3)
 
 
 def lose_the_weights():

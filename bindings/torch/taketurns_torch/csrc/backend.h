@@ -4,6 +4,7 @@
 #include <torch/csrc/distributed/c10d/Backend.hpp>
 #include <torch/version.h>
 
+#include <set>
 #include <thread>
 
 #include "batch.h"
@@ -122,6 +123,7 @@ class Backend final : public c10d::Backend {
   std::shared_ptr<SharedGroup> group_;
   std::shared_ptr<GroupEndpoint> reconfigurable_endpoint_;  // Its handle names it, so it outlives the groups.
   std::string reconfigurable_addresses_;
+  std::set<std::string> tried_names_;  // By reconfigure().
   c10::intrusive_ptr<Options> options_;
   std::atomic<uint64_t> collectives_ = 0;
   std::mutex batches_mutex_;

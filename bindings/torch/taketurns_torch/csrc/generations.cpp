@@ -87,6 +87,7 @@ Backend::Result Backend::reconfigure(const c10d::ReconfigureOptions& request) {
 
   const Duration timeout = group_->timeout();
   group_->abort("it is being reconfigured");
+  if (!tried_names_.insert(options.name).second) await_abandoned();  // Its namesake may still be closing.
   const std::shared_ptr<SharedGroup> next = SharedGroup::open(group_->id(), reconfigurable_endpoint_, options);
   const auto restore = c10::make_scope_exit([&] { group_->set_timeout(timeout); });
   await_all_in(next);

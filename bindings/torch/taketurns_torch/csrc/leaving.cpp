@@ -60,14 +60,6 @@ struct Abandoned {
   std::vector<std::future<void>> closings;
 };
 
-void await_abandoned() {
-  auto& abandoned = per_process<Abandoned>();
-  std::unique_lock lock(abandoned.mutex);
-  const std::vector<std::future<void>> closings = std::exchange(abandoned.closings, {});
-  lock.unlock();
-  for (const std::future<void>& closing : closings) closing.wait();
-}
-
 /// PyTorch destroys the groups of a job one straight after the other, and they share one grace period.
 void leave_after_error(const std::shared_ptr<SharedGroup>& group) {
   thread_local Time end_of_grace;
@@ -186,6 +178,14 @@ void abandon(const std::shared_ptr<SharedGroup>& group) {
   auto& abandoned = per_process<Abandoned>();
   const std::lock_guard lock(abandoned.mutex);
   abandoned.closings.push_back(close_in_background(group));
+}
+
+void await_abandoned() {
+  auto& abandoned = per_process<Abandoned>();
+  std::unique_lock lock(abandoned.mutex);
+  const std::vector<std::future<void>> closings = std::exchange(abandoned.closings, {});
+  lock.unlock();
+  for (const std::future<void>& closing : closings) closing.wait();
 }
 
 void leave_at_exit(bool has_failed, bool will_finalize) {
