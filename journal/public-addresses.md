@@ -26,6 +26,10 @@ A test of `NCCL_SOCKET_IFNAME` caught that. It now waits 0.5 s for the private a
 
 What cannot be found is the public address of a host that no other site can be reached from, and any address where there is no store. Those need the setting.
 
+Two faults showed when the manual was followed on other networks. Hosts were told apart by name and address, which two clouds can both repeat, so the kernel's boot ID and the network namespace now count too
+(`torch/sites-whose-hosts-are-namesakes-cannot-join`). And a newcomer was listed only at its private address. One passed for a rank behind NAT, but two at different sites could not meet, and one was excluded
+(`torch/newcomers-at-two-sites-exclude-each-other`). Its request now carries the stated address. The member that it asks is mostly its neighbour, and so cannot see that address.
+
 ## torchft
 
 Its package could not be installed, since it is only on PyPI. The example's test therefore has a stand-in, and uses torchft if that is there. The example was also run once on torchft's Python code, with the stand-in as its coordinator.

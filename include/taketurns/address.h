@@ -26,6 +26,8 @@ struct Address {
   static std::vector<Address> resolve_all(std::string_view text);
   /// Returns the first address that resolve_all() gives.
   static Address resolve(std::string_view text);
+  /// Reads one numeric address without a port. Throws Error(invalid_argument).
+  static Address of_host(std::string_view text);
   /// An address of this host's interface: IPv4 if it has one, and link-local only if it has no other. Throws
   /// Error(invalid_argument), which lists the interfaces.
   static Address of_interface(std::string_view name, uint16_t port = 0);

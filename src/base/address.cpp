@@ -9,6 +9,7 @@
 
 #include "base/host_and_port.h"
 #include "base/text.h"
+#include "base/wildcard.h"
 #include "taketurns/settings.h"
 
 namespace taketurns {
@@ -90,6 +91,18 @@ HostAndPort::HostAndPort(std::string_view text) {
   if (in_addr ipv4{}; host.empty() || inet_pton(AF_INET, host.c_str(), &ipv4) == 1) {
     address = Address::ipv4(ntohl(ipv4.s_addr), port);
   }
+}
+
+Address Address::of_host(std::string_view text) {
+  const bool is_bare_ipv6 = std::ranges::count(text, ':') > 1 && !text.starts_with('[');
+  const Error refusal(ErrorCode::invalid_argument, fmt::format("{:?} is not one numeric address without a port", text));
+  try {
+    const HostAndPort parts(is_bare_ipv6 ? fmt::format("[{}]:1", text) : fmt::format("{}:1", text));
+    if (parts.address && parts.others.empty() && !is_wildcard(*parts.address)) return parts.address->with_port(0);
+  } catch (const Error&) {
+    throw Error(refusal);
+  }
+  throw Error(refusal);
 }
 
 PortRange parse_port_range(std::string_view text) {

@@ -10,10 +10,8 @@
 #include <utility>
 
 #include "base/diagnostics.h"
-#include "base/host_and_port.h"
 #include "base/text.h"
 #include "base/variables.h"
-#include "base/wildcard.h"
 
 namespace taketurns {
 namespace {
@@ -24,18 +22,6 @@ bool parse_switch(Text text) {
   if (text == "1" || equal_ignoring_case(text, "true")) return true;
   if (text == "0" || equal_ignoring_case(text, "false")) return false;
   throw Error(ErrorCode::invalid_argument, fmt::format("{:?} is none of 1, true, 0 and false", text));
-}
-
-Address parse_public_host(Text text) {
-  const bool is_bare_ipv6 = std::ranges::count(text, ':') > 1 && !text.starts_with('[');
-  const Error refusal(ErrorCode::invalid_argument, fmt::format("{:?} is not one numeric address without a port", text));
-  try {
-    const HostAndPort parts(is_bare_ipv6 ? fmt::format("[{}]:1", text) : fmt::format("{}:1", text));
-    if (parts.address && parts.others.empty() && !is_wildcard(*parts.address)) return parts.address->with_port(0);
-  } catch (const Error&) {
-    throw Error(refusal);
-  }
-  throw Error(refusal);
 }
 
 struct Variable {
@@ -61,7 +47,7 @@ constexpr Variable kVariables[] = {
     {"TAKETURNS_LANES", [](JobSettings& job, Text text) { job.lanes = parse_count(text); }},
     {"TAKETURNS_SHARDS", [](JobSettings& job, Text text) { job.shards = parse_count(text); }},
     {"TAKETURNS_SITE", [](JobSettings& job, Text text) { job.site = text; }},
-    {"TAKETURNS_ADDRESS", [](JobSettings& job, Text text) { job.address = parse_public_host(text); }},
+    {"TAKETURNS_ADDRESS", [](JobSettings& job, Text text) { job.address = Address::of_host(text); }},
     {"TAKETURNS_SILENCE", [](JobSettings& job, Text text) { job.silence = parse_duration(text); }},
     {"TAKETURNS_TRUST_CLOSED_PORTS", [](JobSettings& job, Text text) { job.trust_closed_ports = parse_switch(text); }},
     {"TAKETURNS_INTERFACE"},

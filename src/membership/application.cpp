@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "membership/public_member.h"
 #include "membership/unreachable.h"
 
 namespace taketurns::collective {
@@ -56,6 +57,7 @@ void Application::greet() {
       {.card = environment_.monitor.card(), .listed = options_.members.front(), .nics = own_nics(transport)},
       ticket_};
   request.states_site = environment_.site_id != 0;
+  request.public_host = options_.public_host;
   if (!options_.trust_closed_ports) request.applicant.card.witness = {};
   std::vector<PeerId> ahead;
   for (int index = 0; index < std::ssize(contacts_); ++index) {
@@ -117,6 +119,8 @@ void Application::on_welcome(Charter charter, int rank, PeerId sender) {
   const Address own = charter.members[rank].profile.route();
   const Address teller = is_loopback(own) || own.host == from.host ? loopback_like(from) : from;
   for (Charter::Member& member : charter.members) member.profile.localize(options_.members.front(), teller);
+  if (const std::optional<PublicMember> both = PublicMember::in(charter.members[rank].profile.name))
+    environment_.monitor.links().locator().answer_to(both->name);
   end(Succession::Next{charter, charter.options_for(rank, options_)});
 }
 

@@ -6,6 +6,7 @@
 #include "base/wildcard.h"
 #include "durable/digest.h"
 #include "membership/control_message.h"
+#include "membership/directory.h"
 #include "membership/unreachable.h"
 
 namespace taketurns::collective {
@@ -25,6 +26,15 @@ Profile beside(const Profile& sponsor, Profile newcomer) {
   return newcomer;
 }
 
+/// Each host finds its own way to such a process, so the sponsor's is not passed on.
+Profile with_public_host(const Address& host, Profile newcomer) {
+  const std::string outside = to_string(host);
+  newcomer.name = outside.substr(0, outside.rfind(':')) + '=' + to_string(newcomer.listed);
+  newcomer.listed = identity_of(newcomer.name);
+  newcomer.routes.clear();
+  return newcomer;
+}
+
 }  // namespace
 
 Charter Charter::next(const Decision& decision) const {
@@ -33,8 +43,11 @@ Charter Charter::next(const Decision& decision) const {
   for (const int rank : ranks_in(decision.survivors)) next.members.emplace_back(members[rank]).previous = rank;
   for (const Newcomer& newcomer : decision.newcomers) {
     Member& member = next.members.emplace_back(Member{newcomer.profile, {}, next.generation, newcomer.ticket});
-    if (is_wildcard(newcomer.profile.listed) && newcomer.sponsor < members.size())
+    if (is_wildcard(newcomer.profile.listed) && newcomer.sponsor < members.size()) {
       member.profile = beside(members[newcomer.sponsor].profile, newcomer.profile);
+    } else if (newcomer.public_host && !is_loopback(newcomer.profile.listed)) {
+      member.profile = with_public_host(*newcomer.public_host, newcomer.profile);
+    }
   }
   next.id = extend_crc(next.id, collective::bytes_of(std::array{next.generation, next.collectives}));
   for (const Member& member : next.members) next.id = extend_crc(next.id, collective::bytes_of(member.profile.card.id));

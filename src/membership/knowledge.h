@@ -24,13 +24,14 @@ struct Newcomer {
   uint64_t ticket = 0;   // It tells this request from the process's others.
   uint32_t sponsor = 0;  // The rank that it has asked.
   uint64_t lapses = 0;   // It grows each time that it falls silent, and each time that it is heard again.
+  std::optional<Address> public_host;
 
   bool is(const Newcomer& other) const { return profile.card.id == other.profile.card.id && ticket == other.ticket; }
   bool is_silent() const { return lapses % 2 != 0; }
   bool operator==(const Newcomer& other) const { return is(other) && lapses == other.lapses; }
 
   static void fields(auto& self, auto& codec) {
-    codec(self.profile, self.ticket, self.sponsor, self.lapses);
+    codec(self.profile, self.ticket, self.sponsor, self.lapses, self.public_host);
     codec.require(self.profile.name.empty() && self.profile.text_size() <= sizeof(Address));
   }
 };

@@ -67,10 +67,11 @@ struct JoinRequest {
   /// The members that it asked first. Programs add up the ranks' counts of applicants, so only one may count it.
   std::vector<PeerId> ahead;
   bool states_site = false;
+  std::optional<Address> public_host;
 
   static void fields(auto& self, auto& codec) {
     code_kind(codec, GreetingKind::request);
-    codec(self.name, self.applicant, self.ticket, self.states_site);
+    codec(self.name, self.applicant, self.ticket, self.states_site, self.public_host);
     code_list(codec, self.ahead, kMaxAhead);
     codec.require(self.name.size() <= kMaxGroupNameLength && self.applicant.text_size() == 0);
   }

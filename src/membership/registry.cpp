@@ -89,7 +89,10 @@ void Registry::on_request(JoinRequest request, const Address& from) {
   std::erase_if(applicants_, [&](const auto& entry) {
     return entry.first.first == name && entry.second.newcomer.profile.route() == profile.route();
   });
-  applicants_[{name, profile.card.id}] = {{profile, request.ticket}, request.ahead, monitor_.now()};
+  applicants_[{name, profile.card.id}] = {
+      {.profile = profile, .ticket = request.ticket, .public_host = request.public_host},
+      request.ahead,
+      monitor_.now()};
 }
 
 void Registry::forget_silent_applicants() {

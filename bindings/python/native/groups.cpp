@@ -378,18 +378,18 @@ Holder<ClosableGroup> change(const ClosableGroup& self, const ChangeOptions& opt
 Holder<ClosableGroup> join_group(const GroupEndpoint& endpoint,
                                  const std::variant<std::string, std::vector<std::string>>& members,
                                  const std::string& name, double timeout, double silence, bool trust_closed_ports,
-                                 std::optional<double> timeout_after_death) {
-  const GroupOptions options =
-      options_of(members.index() == 0 ? std::vector{std::get<0>(members)} : std::get<1>(members), name, timeout,
-                 silence, trust_closed_ports, timeout_after_death);
+                                 std::optional<double> timeout_after_death,
+                                 const std::optional<std::string>& public_host) {
+  GroupOptions options = options_of(members.index() == 0 ? std::vector{std::get<0>(members)} : std::get<1>(members),
+                                    name, timeout, silence, trust_closed_ports, timeout_after_death);
+  if (public_host) options.public_host = Address::of_host(*public_host);
   return await_generation(without_gil([&] { return Group::begin_join(endpoint, options); }));
 }
 
 void bind_changes(py::class_<ClosableGroup, Holder<ClosableGroup>>& type) {
   const GroupOptions usual;
   const auto property = [&](const char* name, auto get, const char* help) {
-    type.def_property_readonly(
-        name, [get](const ClosableGroup& self) { return self.use(get); }, help);
+    type.def_property_readonly(name, [get](const ClosableGroup& self) { return self.use(get); }, help);
   };
   property("generation", std::mem_fn(&Group::generation), "It grows by one with each change.");
   property("newcomers_waiting", std::mem_fn(&Group::newcomers_waiting),
@@ -424,6 +424,7 @@ void bind_changes(py::class_<ClosableGroup, Holder<ClosableGroup>>& type) {
       .def_static("join", &join_group, "endpoint"_a, "members"_a, py::kw_only(), "name"_a = usual.name,
                   "timeout"_a = to_seconds(usual.timeout), "silence"_a = to_seconds(usual.silence),
                   "trust_closed_ports"_a = usual.trust_closed_ports, "timeout_after_death"_a = py::none(),
+                  "public_host"_a = py::none(),
                   "Waits until the group that has any of these members grows, and returns that generation.");
 }
 

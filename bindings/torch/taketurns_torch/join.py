@@ -145,12 +145,12 @@ def continue_job() -> None:
 def join_running(member: str, name: str, nonce: str, timeout: float, options: Options) -> Any:
     """Returns the carrier of a newcomer's backend, once the group that has this member has grown."""
     job = _job_for(False, options)
-    key_file, interface, _, settings, group_settings = _split(options)
+    key_file, interface, job.public, settings, group_settings = _split(options)
     native = _load()
     job.warn_once(job.keys.warning(key_file))
     offer, member = network.approach(interface, member, job.warn_once)
     endpoint = _lone_endpoint(job.keys.derive(key_file, nonce), offer, settings)
-    return native.join_running(endpoint, member, name, timeout, group_settings)
+    return native.join_running(endpoint, member, name, timeout, {**group_settings, "address": job.public or ""})
 
 
 def join(request: Any, options: Options) -> Any:
@@ -210,7 +210,7 @@ def join(request: Any, options: Options) -> Any:
     store_at = offer.store or network.offer_toward_store(request.store).store
     own = public_addresses.Place(
         f"{rendezvous.name}/{rank}",
-        machine,
+        public_addresses.machine(),
         host,
         endpoint.port,
         network.other_addresses(endpoint, host),

@@ -6,7 +6,11 @@ host and of all distant ones. The store's neighbours then ask a distant host.
 
 from __future__ import annotations
 
+import contextlib
+import os
+import socket
 from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import network
@@ -21,7 +25,7 @@ class Place(NamedTuple):
     """What a rank tells the others once it listens."""
 
     name: str  # Its endpoint answers to this.
-    machine: str
+    machine: str  # From machine().
     host: str
     port: int
     others: list[str]  # The addresses of its further NICs.
@@ -33,6 +37,14 @@ class Place(NamedTuple):
 
     def addresses(self, asker: Place) -> list[str]:
         return [network.with_port(network.as_seen_from(asker.host, self.host), self.port), *self.others]
+
+
+def machine() -> str:
+    """Clouds name a host after its private address, so two sites can have both in common."""
+    text = socket.gethostname()
+    with contextlib.suppress(OSError):
+        text += f" {Path('/proc/sys/kernel/random/boot_id').read_text()} {os.readlink('/proc/thread-self/ns/net')}"
+    return text
 
 
 def find(

@@ -219,7 +219,7 @@ TEST(Knowledge, TheLargestFitsInOneMessage) {
   const Address address = Address().with_port(65'535);
   Profile profile{{UINT64_MAX, {UINT64_MAX, UINT64_MAX}}, address, "", {address}};
   profile.nics.fill(std::byte{1});
-  const std::vector newcomers(kMaxNewcomers, Newcomer{profile, UINT64_MAX, UINT32_MAX, UINT64_MAX});
+  const std::vector newcomers(kMaxNewcomers, Newcomer{profile, UINT64_MAX, UINT32_MAX, UINT64_MAX, address});
   const Knowledge largest{kMaxRanksToChange,
                           every_other,
                           every_other,

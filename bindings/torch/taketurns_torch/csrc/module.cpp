@@ -79,6 +79,7 @@ class Carrier {
 void apply_settings(const Texts& texts, GroupOptions& options) {
   const JobSettings job = settings_from(texts);
   options.silence = job.silence;
+  options.public_host = job.address;
   options.trust_closed_ports = job.trust_closed_ports;
   options.all_listening = true;                   // They have just told each other their ports.
   options.timeout_after_death = options.silence;  // A script that ends well closes its groups.
