@@ -31,6 +31,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [one-law](one-law.md) | Replace that law and its estimators with one loop, one curve, and a level that follows the noise. | A patch |
 | [sharing-a-policer](sharing-a-policer.md) | Behind a policer, bear more loss the slower the flow is, and let data be the probes. | A patch |
 | [the-loop](the-loop.md) | Cure the loop's faults at their causes: keep its own swings out of the noise, and its fictions out of the share. | A patch |
+| [noise-at-any-rate](noise-at-any-rate.md) | Measure spikes against one delay on each side, and let the level rise gently and then no more. | Stands |
 | [the-rate-alone](the-rate-alone.md) | A late burst bids more for a few round trips, to measure its link in place of guessing it. | Stands |
 | [wide-jobs](wide-jobs.md) | Bring the floor late, keep the age of reports out of the lead, and do not take hashed paths for noise. | A patch |
 | [law-between-machines](law-between-machines.md) | Whether that law takes turns between real machines, and where the time goes. | Measured |

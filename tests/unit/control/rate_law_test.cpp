@@ -147,8 +147,13 @@ TEST(RateLaw, GivesNoLargerShareForAFasterNicOrAShorterPath) {
 }
 
 TEST(RateLaw, GivesEqualSharesWhateverNicTheFlowsState) {
-  for (const Rate nic : {kSharedRate * 12, kSharedRate * 50, kUnknownNicRate})
-    EXPECT_NEAR(ratio_of_shares({kSharedRate, {{.nic = nic}, {.nic = kSharedRate}}}), 1, 0.05) << nic / kSharedRate;
+  // Exactly paced flows lock their phases, which gives one a little more. Each NIC therefore takes both places.
+  for (const Rate nic : {kSharedRate * 12, kSharedRate * 50, kUnknownNicRate}) {
+    const double first = ratio_of_shares({kSharedRate, {{.nic = nic}, {.nic = kSharedRate}}});
+    const double second = ratio_of_shares({kSharedRate, {{.nic = kSharedRate}, {.nic = nic}}});
+    EXPECT_NEAR(first, 1, 0.05) << nic / kSharedRate;
+    EXPECT_NEAR(std::sqrt(first / second), 1, 0.015) << nic / kSharedRate;
+  }
 }
 
 // The first flow has had a fast link to itself, and the second has only ever had a share of a slow one. This judges
