@@ -143,9 +143,10 @@ for _ in range(2):
  buckets, sums = numpy.ones((3, 100_000), numpy.float32), []
 {step}
  assert (buckets == 2).all()
-print(endpoint.statistics()["bursts"]["expected_bytes"])
+print(endpoint.statistics().bursts.expected_bytes)
 """
-    command, members = python("import os; os.environ['TAKETURNS_SHARED_MEMORY'] = '0'", OPEN_GROUP, text), free_addresses(2)
+    over_udp = OPEN_GROUP.replace("members[rank])", "members[rank], shared_memory=False)")
+    command, members = python(over_udp, text), free_addresses(2)
     for size in run([*command, "0", *members], [*command, "1", *members]):
         assert int(size) == pytest.approx(1_200_000, rel=0.02)
 
