@@ -44,7 +44,9 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [bound](bound.md) | Apply the floor last, and detect competing traffic by drains that all flows make together. | Stands |
 | [delay-floor](delay-floor.md) | Correct the measured queue for packet size, the sender's own lead, clock drift and jitter. | Stands |
 | [busy-hosts](busy-hosts.md) | Keep the host's transmit queue filled, so that a descheduled sender does not idle the link. | Stands |
-| [job-progress](job-progress.md) | Report the progress of a job's slowest flow in its acks. | Stands |
+| [job-progress](job-progress.md) | Report the progress of a job's slowest flow in its acks, and to two ranks by turns while it loses time. | Stands |
+| [turns-for-groups](turns-for-groups.md) | Let a group state each call, and keep the bid of flows that divide one. | Stands |
+| [uneven-clusters](uneven-clusters.md) | Measure crowds on the new law, and try to close the uneven gap. | Not met |
 | [learning-bursts](learning-bursts.md) | Learn an undeclared burst from the byte distance between long pauses. | Narrowed by training-styles |
 | [training-styles](training-styles.md) | Treat an iteration as one burst only if it has a long pause. | Stands |
 | [long-bursts](long-bursts.md) | Limit the length that lowers a burst's weight, so that long bursts take turns too. | Not yet enough |

@@ -75,8 +75,4 @@ With a lag of 0.55, one of six hashes of two paths that differ by 5 ms took 3.4 
 
 A flow with a sixteenth of a bid took its own peak for the link's rate, and subtracted 370 µs from the queue where its rival subtracted 74. Sixteen first windows also filled a buffer of 10 ms. With both mended, an all-to-all took 0.90 of a ring's time in place of 0.56.
 
-Two such jobs still lock together in about one start of four. Their flows are too slow for the loop to hold them in step, and the follower's floor comes early.
-
-## What was not done
-
-Groups do not share their progress: only the lab's workers call `set_burst_lead`. Loading hashed paths evenly, and opening a short burst with what earlier ones learned, were not tried.
+Two such jobs still locked together often. [Turns for groups](turns-for-groups.md) has the cause.
