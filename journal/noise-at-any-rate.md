@@ -58,4 +58,3 @@ The way back and the hosts' own timestamps were not built. A ring loads the way 
 
 - **No statistic tells a slow quiet link from a calm virtual machine.** Flows there disagree by 20% to 35%. On a noisy link of 100 Mbit/s, a job that is born beside a restless one can take over ten shares, since it cannot bound a packet's time.
 - **Unlike jobs on 3 to 8 ms** have about as many late bursts as under release 0.5. A burst of four round trips ends before any weight acts.
-- **Behind a policer** nothing was changed.

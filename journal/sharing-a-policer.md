@@ -36,4 +36,15 @@ A fixed count of lost packets shares best among our own flows, but the simulated
 **Wrong guesses.** An explicit limit seemed cleaner than acting through the law's own share. It fell quickly and grew slowly, so each burst opened too low.
 Capping the loss that a flow bears at 8% saved a quarter of the loss, and made ten times as many bursts late, since a newcomer gets in only by losing heavily.
 
-**What remains.** The row is faster than under release 0.5, but has more late bursts, and loses 13% of its packets against 9%. A flow can still be locked out: in one of three sets of 12 seeds, a burst of two restless jobs took over 10 equal shares.
+**A short burst beside long ones** sat at its least rate, a quarter of the policer's, whatever its weight. That part now grows with the weight. Cells give the late bursts and the worst.
+
+| The least part | Seeds 1 to 40 | Seeds 1101 to 1150, which chose between the last two |
+| --- | --- | --- |
+| Release 0.5 | 32, 9.7 | 11, 2.7 |
+| A quarter | 45, 3.8 | 25, 4.7 |
+| The same, and a flow bears 40% of loss | 20, 15.5 | |
+| Up to 0.6, by the power 0.4 | 14, 44 | |
+| Up to 0.5, by the power 0.25 | 21, 6.0 | 14, 4.8 |
+| **Up to 0.4, by that power** | | 9, 6.5 |
+
+**What remains.** The row is faster than under release 0.5, with about as many late bursts, but loses 15% of its packets against 9%. A flow can still be locked out: in one of three sets of 12 seeds, a burst of two restless jobs took over 10 equal shares.

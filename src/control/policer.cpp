@@ -29,6 +29,9 @@ constexpr double kDoubtedSpans = 120;
 constexpr double kLeastYieldedPart = 0.05;
 constexpr double kLeastPart = 0.25;
 constexpr double kMostPart = 3;
+// A greater weight raises the least by this power, up to this part. With more, it locks the others out.
+constexpr double kUrgentPower = 0.25;
+constexpr double kLeastUrgentPart = 0.4;
 
 }  // namespace
 
@@ -53,7 +56,8 @@ double Policer::rate() const { return std::max(recent_, proven_); }
 double Policer::most_rate() const { return kMostPart * std::max(rate(), kLeastRate); }
 
 double Policer::least_rate(double weight) const {
-  return std::max(kLeastRate, rate() * std::clamp(kLeastPart * weight, kLeastYieldedPart, kLeastPart));
+  const double part = kLeastPart * (weight > 1 ? std::pow(weight, kUrgentPower) : weight);
+  return std::max(kLeastRate, rate() * std::clamp(part, kLeastYieldedPart, kLeastUrgentPart));
 }
 
 // Each loss takes its part off the flow's rate, so growth makes up for that where the loss is what the flow bears.
