@@ -59,3 +59,16 @@ The rows build on each other, and the first sprints were multiples of the burst'
 On 36 seeds that no tuning used, `overload` has a mean worst of 1.14 and at most 1.22.
 
 **What is left.** The best rate can read too high. The first burst still guesses four times its best rate. A burst of a few round trips is over before a sprint could act, and measures only what its opening reaches.
+
+## Short bursts, where nothing was kept
+
+Pipelines lose 1.5 times what they do under `fair`, but sets of ten seeds give 1.05 to 1.94, and their test allows 1.5. These are means of four such sets.
+
+| Option | Pipelines | FSDP | Why it is not in the law |
+| --- | --- | --- | --- |
+| The law | 1.50 | 0.91 | |
+| No doubt in bursts of under 20 round trips | 1.44 | 0.92 | That is within chance, and two tests of the bound each had one late burst. |
+| No round trips counted as progress | 1.31 | 0.94 | FSDP's test failed. |
+| [That, and a faster opening of short bursts](alternatives/short-bursts-without-blind-trips.patch) | 1.13 | 0.92 | Four marginal tests failed, among them a chain with 1.2% late for 1%. On an earlier loop one of them did. |
+
+The patch also lets progress count twice while a job computes, which took jobs with a bucket for each layer from 31.5 to 28.4 ms.
