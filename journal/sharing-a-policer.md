@@ -48,3 +48,14 @@ Capping the loss that a flow bears at 8% saved a quarter of the loss, and made t
 | **Up to 0.4, by that power** | | 9, 6.5 |
 
 **What remains.** The row is faster than under release 0.5, with about as many late bursts, but loses 15% of its packets against 9%. A flow can still be locked out: in one of three sets of 12 seeds, a burst of two restless jobs took over 10 equal shares.
+
+**On real sockets it is worse than release 0.5.** `sharing/policer-is-flooded.sh` sends 150 MB through a policer of 200 Mbit/s with a bucket of 1 MB. These runs were on a busy machine.
+
+| Law | Runs | Sent alone, MB | CUBIC beside it, Mbit/s |
+| --- | --- | --- | --- |
+| Release 0.5 | 3 | 164 to 172 | 37 to 75 |
+| This law, with a least part of a quarter | 3 | 196 to 218 | 0 to 7 |
+| This law | 5 | 189 to 331 | 1 to 5 |
+
+In one trace the bucket had set the peak to 7.7 Gbit/s, the weight stood above 4, probably as the floor of a burst that seemed late, and the policer's rate read 300 to 440 Mbit/s. The flow then bears over 20% of loss, which real CUBIC cannot.
+Try measuring that rate and the rate alone only across spans that begin and end with a loss, and bearing less loss while no burst is late.
