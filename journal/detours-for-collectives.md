@@ -64,7 +64,7 @@ Only the main thread may wrap a handler. If another thread joins the group, it l
 | Wrap at `import torch` | It changes programs that never use the backend, and a worker thread may be the one to import. |
 | Wake the main thread with a signal of our own | A lock's wait then runs pending calls, but `sleep` and `select` do not. |
 | Stage every call until the handlers are wrapped | Such a program would pay 28% to 92% for ever. |
-| **Hold from within the handler** | Chosen. The pending call runs before the handler's first instruction, and knows the frame by its argument. A tracer ends the hold when that frame returns. At first a thread polled the frame by clearing it. |
+| **Hold from within the handler** | Chosen. The pending call runs before the handler's first instruction, and knows the frame by its argument. A thread ends the hold once that frame has left the stack. A tracer did so for a while, but a handler that started a debugger displaced it, so that the hold never ended, and it hid the handler from a running debugger. |
 
 ## Wrong guesses
 

@@ -27,7 +27,7 @@ from typing import Any
 
 from . import extension, interrupts
 
-_STEP = 0.05  # Seconds between two looks for a second Ctrl-C.
+_STEP = 0.05  # Seconds between two looks for a second Ctrl-C, or for a handler's end.
 _ROOM_FOR_SIGACTION = 512
 
 
@@ -175,12 +175,14 @@ class _PendingCall:
     """Python runs it by asking for its truth, since a callback of ctypes would swallow what a handler raises."""
 
     def __bool__(self) -> bool:
-        frame, number = sys._getframe().f_back, None
+        frame, number = None, None
         try:
             with hold():
                 _wrap_present_handlers()
-                if frame and (number := _signal_that_begins(frame)):
-                    _hold_tensors_during(frame)
+                for frame, _ in traceback.walk_stack(sys._getframe()):  # A debugger's tracer may lie on top.
+                    if number := _signal_that_begins(frame):
+                        _hold_tensors_during(frame)
+                        break
         except BaseException:  # From a later signal. It keeps that frame from running, so its signal comes anew.
             if frame and number:
                 _signal.getsignal(number)(number, frame.f_back)
@@ -205,17 +207,18 @@ def _signal_that_begins(frame: FrameType) -> int | None:
 
 
 def _hold_tensors_during(frame: FrameType) -> None:
-    """Only a tracer can hear that a frame has returned or raised."""
+    """A thread watches the frame, since a tracer would displace a debugger's, or be displaced by it."""
 
-    def end_with_the_frame(_: FrameType, event: str, __: Any) -> Any:
-        if event == "return":
-            sys.settrace(outer)
-            tensors.end()
-        return end_with_the_frame
+    def end_with_the_frame() -> None:
+        while True:
+            with contextlib.suppress(RuntimeError):  # A frame refuses until it has returned or raised.
+                frame.clear()
+                break
+            time.sleep(_STEP)
+        tensors.end()
 
-    tensors, outer = extension.load().Hold(), sys.gettrace()
-    frame.f_trace = end_with_the_frame
-    sys.settrace(lambda *_: None)
+    tensors = extension.load().Hold()
+    threading.Thread(target=end_with_the_frame, name="taketurns-hold", daemon=True).start()
     _secure(tensors)
 
 

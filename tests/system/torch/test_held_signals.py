@@ -8,6 +8,7 @@ import multiprocessing
 import os
 import select
 import signal
+import sys
 import threading
 import time
 from datetime import timedelta
@@ -234,12 +235,20 @@ def test_a_handler_runs_after_both_halves_of_a_message_of_objects(waiting_rank):
     ranks.run(signal_a_message_of_objects, 2, waiting_rank)
 
 
-def train_while_the_main_thread_waits(wait, ending):
+def train_while_the_main_thread_waits(wait, ending, debugger=None):
     """The main thread runs no instruction between the join and the handler."""
     weights, seen, (reader, writer) = torch.ones(4), [], os.pipe()
-    main_thread = threading.get_ident()
+    main_thread, events = threading.get_ident(), []
+
+    def trace(frame, event, _):
+        if frame.f_code is save.__code__ and event != "line":
+            events.append(event)
+        return trace
 
     def save(*_):
+        if debugger == "started by the handler":  # As breakpoint() does it.
+            sys._getframe().f_trace = sys._getframe(1).f_trace = trace
+            sys.settrace(trace)
         tell("saving")
         hear("summed")
         time.sleep(0.3)
@@ -266,14 +275,23 @@ def train_while_the_main_thread_waits(wait, ending):
     signal.alarm(ranks.PATIENCE)
     signal.signal(signal.SIGUSR1, functools.partial(save, "bound") if ending == "raises" else lambda _, frame: save())
     (trainer := threading.Thread(target=train)).start()
+    if debugger == "running":
+        sys.settrace(trace)
     with contextlib.suppress(InterruptedError):
         trainer.join() if wait == "join" else select.select([reader], [], [])
     assert (os.read(reader, 6), seen) in [(b"rank 0", [1]), (b"rank 1", [])]
+    if debugger and seen:
+        assert sys.gettrace() is trace and events == (["call", "return"] if debugger == "running" else ["return"])
 
 
 @pytest.mark.parametrize(("wait", "ending"), [("join", "returns"), ("select", "returns"), ("select", "raises")])
 def test_the_handler_of_a_main_thread_that_only_waits_sees_no_change(wait, ending):
     ranks.run(train_while_the_main_thread_waits, 2, wait, ending)
+
+
+@pytest.mark.parametrize("debugger", ["running", "started by the handler"])
+def test_a_debugger_and_the_hold_of_such_a_handler_leave_each_other_alone(debugger):
+    ranks.run(train_while_the_main_thread_waits, 2, "select", "returns", debugger)
 
 
 def fork_from_a_thread_during_a_hold():
