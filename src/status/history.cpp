@@ -52,6 +52,7 @@ History::History(const Job& job) {
   grain = weighted_quantile(lengths, 0.5);
   round_trip = weighted_quantile(trips, 0.95);
   add_up(job);
+  if (sums_.empty()) return;  // Its files claim bytes that took no time.
 
   const double end = std::min(known_until, busiest.sending.back().end);
   std::vector<double> computing;

@@ -38,6 +38,14 @@ TEST(ForeignFiles, NeitherJoinNorReplaceAnotherUsersRanks) {
   }
 }
 
+TEST(ForeignFiles, MayClaimBurstsThatTookNoTime) {
+  std::vector<Snapshot> files = ModelledJob().files();
+  files[0].endpoints[0].waiting.clear();
+  for (Time start = kSampled - 10s; start < kSampled; start += 1s)
+    files[0].endpoints[0].sending.push_back({.start = start, .end = start + 100ms, .delivered = Bytes(1'000'000)});
+  EXPECT_EQ(to_text(read(files), {}), "job: running, 4 processes\n  No rank holds it up.\n");
+}
+
 /// All files show a long wait in a collective. Those of the absent ranks are another user's.
 std::vector<Snapshot> hung_without(const std::vector<int>& absent) {
   std::vector<Snapshot> files = ModelledJob{.stopped_for = 20s}.files();
