@@ -33,7 +33,39 @@ void put_history(FuzzedDataProvider& input, std::span<std::byte> copy) {
   std::memcpy(&copy[kStateCopySize], &sum, sizeof sum);
 }
 
-void put_state(FuzzedDataProvider& input, Machine& machine, std::string_view role) {
+/// The streams here have no receiver's name, so a state with one must be refused, and no other may be.
+enum class Refusal : uint8_t { wrong, allowed, due };
+
+Refusal refusal_of(const std::string& name, ByteSpan contents) {
+  std::vector<StateCopy> copies;
+  try {
+    for (size_t offset = 0; offset < contents.size(); offset += CursorFile::kCopyStride) {
+      if (std::optional<StateCopy> copy = read_copy(name, contents.subspan(offset))) copies.push_back(*copy);
+    }
+  } catch (const Error&) {  // Opening it must then fail with Error(storage).
+    return Refusal::wrong;
+  }
+  if (copies.empty()) return Refusal::wrong;
+  const uint64_t latest = std::max(copies.front().writes, copies.back().writes);
+  std::erase_if(copies, [&](const StateCopy& copy) { return copy.writes < latest; });
+  const auto named = std::ranges::count_if(copies, [](const StateCopy& copy) { return copy.state.receiver_name != 0; });
+  return named == 0 ? Refusal::wrong : named < std::ssize(copies) ? Refusal::allowed : Refusal::due;
+}
+
+/// Returns null if the end is rightly refused.
+template <class Open>
+auto open_unless_refused(Refusal refusal, Open open) -> decltype(&open()) {
+  try {
+    auto& end = open();
+    if (refusal == Refusal::due) std::abort();
+    return &end;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::invalid_argument || refusal == Refusal::wrong) throw;
+    return nullptr;
+  }
+}
+
+Refusal put_state(FuzzedDataProvider& input, Machine& machine, std::string_view role) {
   const std::string name = CursorFile::name_for("s", role);
   std::vector<std::byte> contents(CursorFile::kCopyStride + kStateCopySize + kHistorySize);
   for (const size_t offset : {size_t{0}, CursorFile::kCopyStride}) {
@@ -46,6 +78,7 @@ void put_state(FuzzedDataProvider& input, Machine& machine, std::string_view rol
   }
   if (input.ConsumeBool()) contents.resize(input.ConsumeIntegralInRange<size_t>(0, contents.size()));
   machine.host.disk().put(name, contents);
+  return refusal_of(name, contents);
 }
 
 bool is_over(const Stream& stream) {
@@ -58,14 +91,16 @@ void play(FuzzedDataProvider& input) {
   Testbed bed;
   Machine& a = bed.add_machine();
   Machine& b = bed.add_machine();
-  put_state(input, a, "sender");
-  put_state(input, b, "receiver");
+  const Refusal of_sender = put_state(input, a, "sender");
+  const Refusal of_receiver = put_state(input, b, "receiver");
   const StreamOptions options{.durable = true, .no_rivals = true, .timeout = 500ms, .seekable = input.ConsumeBool()};
-  const Sink& sink = b.open_sink(options);
-  SendStream& sender = a.open_sender(b, options);
+  const Sink* const sink = open_unless_refused(of_receiver, [&]() -> auto& { return b.open_sink(options); });
+  SendStream* const opened = open_unless_refused(of_sender, [&]() -> auto& { return a.open_sender(b, options); });
+  if (sink == nullptr || opened == nullptr) return;
+  SendStream& sender = *opened;
   bool has_awaited = false;
   for (Duration time{}; time < 3s + (has_awaited ? kSuccessorsWait : 0s); time += 100ms, bed.run_for(100ms)) {
-    has_awaited |= awaits_a_lease(sender) || awaits_a_lease(*sink.stream);
+    has_awaited |= awaits_a_lease(sender) || awaits_a_lease(*sink->stream);
     try {
       if (const std::optional<Cursor> place = sender.seek_request()) sender.seek(*place);
       if (is_over(sender) || sender.queued().ended) continue;
@@ -75,7 +110,7 @@ void play(FuzzedDataProvider& input) {
       if (error.code() != ErrorCode::diverged || !is_over(sender)) throw;
     }
   }
-  if (!is_over(sender) || !is_over(*sink.stream)) std::abort();
+  if (!is_over(sender) || !is_over(*sink->stream)) std::abort();
 }
 
 }  // namespace
@@ -86,9 +121,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   try {
     taketurns::play(input);
   } catch (const taketurns::Error& error) {
-    const bool is_anothers = error.code() == taketurns::ErrorCode::invalid_argument &&
-                             std::string_view(error.what()).find("is of another `receiver_name`") != std::string::npos;
-    if (error.code() != taketurns::ErrorCode::storage && !is_anothers) throw;
+    if (error.code() != taketurns::ErrorCode::storage) throw;
   }
   return 0;
 }
