@@ -26,6 +26,14 @@ Here a thread polls the caller's event, and launches copies only once that has p
 Futures still name their device, since their callbacks launch work of their own. A DDP hook's callbacks run on a thread of ours, which takes the hook's stream.
 Hints wait for an event too, or a pass would stop counting as computing when the host had queued it.
 
+## Faults that a review found
+
+| Fault | Cure |
+| --- | --- |
+| A hook's callback on a message's future ran on a stream of PyTorch's pool, and the future that it gave DDP knew no device. DDP used gradients that were not yet averaged. | That future names the device, and the callback takes the hook's stream. |
+| A receive gave its receipt before its stream had reached it. An abort, as every change makes, then lost a message whose send had succeeded, and a hung stream met no timeout. | The receipt waits for the stream, so the usual rules for timeouts, changes and aborts hold. Waiting for such messages within each change would have left aborts and timeouts open. |
+| The thread went on copying while `exit()` unloaded PyTorch's kernels. | It stops first. |
+
 ## Measured
 
 `bench/collective/staged_sum.py --mbit 500` gives the median of three sums on the tests' device over that on the CPU, by turns.

@@ -17,6 +17,7 @@ class Staging {
 
   /// The group will read these bytes, in about the order of these calls. Returns the value that loaded() has once
   /// they, and all earlier ones, are there. A collective first asks for no bytes, and does nothing before that value.
+  /// A receive asks likewise, and neither it nor its send succeeds before.
   virtual uint64_t load(std::span<const std::byte> bytes) = 0;
   /// Call Operation::resume() after it has grown.
   virtual uint64_t loaded() const = 0;

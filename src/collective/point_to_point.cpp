@@ -95,6 +95,7 @@ void PointToPoint::receive(Output data, int source, int tag, ElementType type, C
   tickets_by_id_.emplace(completion.id, ticket);
   const auto receive =
       receives_.emplace_hint(receives_.end(), ticket, Receive{pending(source, tag, type, std::move(completion)), data});
+  if (Staging* const staging = receive->second.completion.staging) receive->second.loads = staging->load({});
   const Ticket request = announced_.first(source, tag);
   if (request == TagIndex::kNone) posted_.add(source, tag, ticket);
   if (!has_joined_) return;
@@ -213,7 +214,10 @@ void PointToPoint::send_cleared(int peer) {
 
 void PointToPoint::on_loaded() {
   guarded([&] {
-    for (const auto& [rank, peer] : peers_) send_cleared(rank);
+    for (auto& [rank, peer] : peers_) {
+      send_cleared(rank);
+      for (const Receives::iterator receive : std::exchange(peer.early_receives, {})) send_receipt(receive);
+    }
   });
 }
 
@@ -278,9 +282,12 @@ void PointToPoint::match(Receives::iterator entry, const Request& request) {
   control_.send(request.peer, encode_message(clearing));
 }
 
-// Receives from one peer end in the order of their receipts.
+// Receives from one peer end in the order of their receipts. A send must not succeed while its receive can still fail.
 void PointToPoint::send_receipt(Receives::iterator receive) {
   const int peer = receive->second.peer;
+  const Staging* const staging = receive->second.completion.staging;
+  if (staging != nullptr && staging->loaded() < receive->second.loads)
+    return peers_[peer].early_receives.push_back(receive);
   signal(peer, Kind::receipt, receive->second.number.value());
   peers_[peer].receipts.push_back({control_.messages_sent(peer), take_receive(receive)});
   finish_receives(peer);

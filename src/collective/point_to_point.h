@@ -30,7 +30,7 @@ class PointToPoint {
   bool redirect(uint64_t id, Output data);
   /// Starts the operations that were called before the join had succeeded.
   void on_joined();
-  /// Some send's staging may have loaded more.
+  /// Some staging may have loaded more.
   void on_loaded();
   /// The rank has left or died.
   void on_departure(int rank);
@@ -103,6 +103,7 @@ class PointToPoint {
     Output data;
     std::optional<uint64_t> number;  // Of the send that it has matched.
     size_t missing = 0;              // Bytes of a rendezvous that have yet to arrive.
+    uint64_t loads = 0;              // Its staging can take the message once Staging::loaded() has reached this.
   };
 
   struct Request {
@@ -124,11 +125,13 @@ class PointToPoint {
   /// Each queue is in the order of its stream.
   struct Peer {
     bool is_idle() const {
-      return rendezvous_receives.empty() && cleared_sends.empty() && rendezvous_sends.empty() && receipts.empty();
+      return rendezvous_receives.empty() && early_receives.empty() && cleared_sends.empty() &&
+             rendezvous_sends.empty() && receipts.empty();
     }
 
     std::deque<Receives::iterator> rendezvous_receives;
-    std::deque<uint64_t> cleared_sends;  // The first lacks some of its data.
+    std::deque<Receives::iterator> early_receives;  // Each has its message, and waits for its staging.
+    std::deque<uint64_t> cleared_sends;             // The first lacks some of its data.
     std::deque<uint64_t> rendezvous_sends;
     std::deque<Receipt> receipts;
     bool has_spoken = false;  // Since the last round of reminders.

@@ -23,8 +23,10 @@ void PointToPoint::on_departure(int rank) {
     for (Channels* channels : {&control_, &rendezvous_}) channels->close(rank);
     finish_receives(rank);
     advance_rendezvous(rank);
-    for (const Receives::iterator receive : peers_[rank].rendezvous_receives)
-      take_receive(receive).finish(absence(rank, "receive from").value(), -1);
+    for (const auto* matched : {&peers_[rank].rendezvous_receives, &peers_[rank].early_receives}) {
+      for (const Receives::iterator receive : *matched)
+        take_receive(receive).finish(absence(rank, "receive from").value(), -1);
+    }
     peers_.erase(rank);
     for (const Ticket request : announced_.all_of(rank)) take_unmatched(request);
     for (auto send = sends_.lower_bound({rank, 0}); send != sends_.end() && send->second.peer == rank;)

@@ -128,6 +128,17 @@ def _await_end(future: Any) -> None:
         future.wait()
 
 
+def _on_stream(stream: torch.Stream, callback: Callable[[Any], Any], future: Any) -> Any:
+    """PyTorch has made one of its own streams current, which the derived future's waits will follow."""
+    stream.wait_stream(outer := torch.accelerator.current_stream(stream.device))
+    torch.accelerator.set_stream(stream)
+    try:
+        return callback(future)
+    finally:
+        outer.wait_stream(stream)
+        torch.accelerator.set_stream(outer)
+
+
 def _relay_in_turn(sequence: Sequence, future: Any, origin: _Origin, relay: Any) -> _Origin:
     """Has the sequence complete the relay once the future is done. Returns the relay's origin."""
 
@@ -177,7 +188,11 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
         if origin and sequence and (origin.is_known_to_be_done() or (ddp_hooks.is_after_a_barrier() and _done(future))):
             derived, origin = original(future, run), _seen_done(origin)
         elif origin and sequence:
-            derived = original(relay := torch.futures.Future(), run)
+            if (stream := sequence.stream) and not origin.needs_only_collectives:  # It may run outside the turns.
+                relay = torch.futures.Future(devices=[stream.device])
+                derived = original(relay, extension.for_pytorch(functools.partial(_on_stream, stream, run)))
+            else:
+                derived = original(relay := torch.futures.Future(), run)
             origin = _relay_in_turn(sequence, future, origin, relay)
             if ddp_hooks.must_precede_the_next_hook(callback):
                 sequence.finish()

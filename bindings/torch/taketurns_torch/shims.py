@@ -10,6 +10,7 @@ from datetime import timedelta
 from typing import Any
 
 import torch
+import torch.distributed.device_mesh
 from torch.distributed import distributed_c10d as c10d
 
 from . import NAME, extension, gloo_groups, held_signals
@@ -114,6 +115,19 @@ def _batching_only_messages(original: Callable[..., Any]) -> Callable[..., Any]:
     return coalescing_manager
 
 
+def _splitting_by_new_group(original: Callable[..., Any]) -> Callable[..., Any]:
+    """In a job that is bound to a device, a mesh takes that device's backend for one that splits as NCCL does."""
+
+    @functools.wraps(original)
+    def split_group(parent_pg: Any, split_ranks: list[list[int]], **options: Any) -> Any:
+        if not parent_pg.bound_device_id or backends_of(parent_pg).get(parent_pg.bound_device_id.type) != NAME:
+            return original(parent_pg=parent_pg, split_ranks=split_ranks, **options)
+        own = c10d.new_subgroups_by_enumeration(split_ranks, **options)[0]
+        return c10d.GroupMember.NON_GROUP_MEMBER if own is None and torch.__version__ >= "2.14" else own
+
+    return split_group
+
+
 class _Batch:
     def __init__(self, works: list[Any]) -> None:
         self._works = works
@@ -152,6 +166,8 @@ def install() -> None:
     c10d.ProcessGroup._get_backend_name = _naming_a_cpu_backend(c10d.ProcessGroup._get_backend_name)
     c10d.supports_complex = _refusing_sparse_complex(c10d.supports_complex)
     c10d._coalescing_manager = torch.distributed._coalescing_manager = _batching_only_messages(c10d._coalescing_manager)
+    meshes = vars(torch.distributed.device_mesh)
+    meshes["split_group"] = _splitting_by_new_group(meshes["split_group"])
     gloo_groups.install()
     if sys.modules.keys() & {"lightning", "pytorch_lightning"}:
         torch.distributed.get_backend = _validating_as_with_gloo(torch.distributed.get_backend)

@@ -50,6 +50,7 @@ struct Knobs {
   std::atomic<int64_t> is_stalled = 0;  // See late_stall().
 };
 Knobs knobs;
+std::atomic<bool> is_unloaded = false;
 
 Clock::duration seconds(double count) {
   return std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(count));
@@ -322,6 +323,7 @@ at::Tensor seen_from_a_stream(const at::Tensor& tensor) {
 }
 
 at::Tensor copy_from(const at::Tensor& from, const at::Tensor& to, bool non_blocking) {
+  if (is_unloaded) std::abort();
   if (to.numel() == 0) return to;
   const at::AutoDispatchBelowADInplaceOrView hidden;
   Queue& queue = current_queue((to.is_cpu() ? from : to).device().index());
@@ -391,6 +393,12 @@ extern "C" void* late_register() {
   const c10::impl::DeviceGuardImplRegistrar registrar(kType, new Guard);
   c10::SetAllocator(kType, &DeviceAllocator::instance());
   at::RegisterPrivateUse1HooksInterface(new Hooks);
+  std::atexit([] {  // The streams need PyTorch's kernels, which go next.
+    is_unloaded = true;
+    knobs.is_stalled = 0;
+    knobs.allowed_copies = INT64_MAX;
+    for (c10::DeviceIndex device = 0; device < kDevices; ++device) Guard().synchronizeDevice(device);
+  });
   return &knobs;
 }
 

@@ -120,28 +120,35 @@ def test_a_call_that_fails_in_mid_copy_then_leaves_its_tensor_alone(cause):
 
 def never_reach_the_call(call):
     knobs, data = join()
-    group = ranks.world_with_timeout(1 if call == "broadcast" else ranks.PATIENCE)
+    group = ranks.world_with_timeout(1 if call in ("broadcast", "receive") else ranks.PATIENCE)
     if dist.get_rank() == 0:
         late_device.stall()
     if call == "broadcast":
         with pytest.raises(dist.DistBackendError, match="timeout"):
             dist.broadcast(data, 1, group)
+    elif call == "empty send":  # It reads nothing, so it needs no stream.
+        dist.recv(data[:0], 0) if dist.get_rank() else dist.send(data[:0], 1)
+    elif call == "receive":
+        with pytest.raises(dist.DistBackendError, match="timeout" if dist.get_rank() else "timeout.*late:1 has not"):
+            dist.send(data.zero_(), 0, group) if dist.get_rank() else dist.recv(data, 1, group)
     elif dist.get_rank() == 1:
-        dist.send(data.zero_(), 0, group)
-        ranks.tell("sent")
+        work = dist.isend(torch.zeros(3), 0, group)
+        dist.send(torch.ones(1), 0, group)  # Small messages arrive in order.
+        with pytest.raises(dist.DistBackendError, match="aborted"):
+            work.wait()
     else:
-        work = dist.irecv(data, 1, group)
-        ranks.hear("sent")
+        work = dist.irecv(data[:3], 1, group)
+        dist.recv(torch.ones(1), 1, group)
         assert not work.is_completed()
         group.abort()
-        with pytest.raises(dist.DistBackendError, match="aborted before late:1 had reached the call"):
+        with pytest.raises(dist.DistBackendError, match="aborted"):
             work.wait()
     knobs.is_stalled = 0
     assert_left_alone(knobs, data)
     assert dist.get_rank() == 1 or copies(knobs) == 0
 
 
-@pytest.mark.parametrize("call", ["broadcast", "receive"])
+@pytest.mark.parametrize("call", ["broadcast", "receive", "aborted receive", "empty send"])
 def test_a_device_that_hangs_cannot_outlast_a_timeout_or_an_abort(call):
     ranks.run(never_reach_the_call, 2, call)
 
@@ -195,6 +202,41 @@ def go_on_without_a_rank():
 
 def test_a_shrunk_group_takes_device_tensors():
     ranks.run(go_on_without_a_rank, 3, ends_badly=[2])
+
+
+def receive_across_a_change():
+    _, data = join()
+    if dist.get_rank() == 0:
+        late_device.sleep(1)
+        work = dist.irecv(data, 1)
+    else:
+        (work := dist.isend(2 * data, 0)).wait()
+    elastic.shrink()
+    work.wait()
+    assert dist.get_rank() == 1 or torch.equal(data.cpu(), 2 * VALUES)
+    dist.destroy_process_group()
+
+
+def test_a_change_loses_no_message_whose_send_has_succeeded():
+    ranks.run(receive_across_a_change, 2)
+
+
+def exit_during_copies(call):
+    knobs, data = join()
+    knobs.allowed_copies, data = 0, data.repeat(3)  # Those in flight go on when the device is unloaded.
+    if dist.get_rank() == 0:
+        dist.broadcast(data.cpu(), 0) if call == "broadcast" else dist.send(data.cpu(), 1)
+        ranks.tell("sent")
+        ranks.hear("heard")
+    else:
+        dist.kept_work = dist.broadcast(data, 0, async_op=True) if call == "broadcast" else dist.irecv(data, 0)
+        ranks.hear("sent")
+        ranks.tell("heard")
+
+
+@pytest.mark.parametrize("call", ["broadcast", "receive"])
+def test_no_copy_begins_once_an_exit_has_unloaded_the_device(call):
+    ranks.run(exit_during_copies, 2, call)
 
 
 def save_during_a_call(call):

@@ -28,11 +28,11 @@ def _compiled():
         late_device.compiled()
 
 
-def join(backend="taketurns"):
+def join(backend="taketurns", is_bound=False):
     """Returns the device's module."""
     if DEVICE == "late":
         late_device.add()
-    dist.init_process_group(backend)
+    dist.init_process_group(backend, device_id=torch.empty(0, device=DEVICE).device if is_bound else None)
     return torch.get_device_module(DEVICE)
 
 
@@ -248,6 +248,34 @@ def test_ddp():
     ranks.run(train_with_ddp, 3)
 
 
+def train_by_messages():
+    def swap(_, bucket):
+        own, other, peer = bucket.buffer(), torch.empty_like(bucket.buffer()), 1 - dist.get_rank()
+        work = dist.batch_isend_irecv([dist.P2POp(dist.irecv, other, peer), dist.P2POp(dist.isend, own, peer)])[0]
+
+        def average(_):
+            mean = (own + other) / 2
+            if not own.is_cpu:
+                delay(0.05)
+            return own.copy_(mean)
+
+        return work.get_future().then(average)
+
+    def wrap(model, device):
+        (model := nn.parallel.DistributedDataParallel(model)).register_comm_hook(None, swap)
+        return model
+
+    module = join()
+    for stream in (contextlib.nullcontext(), module.stream(module.Stream())):
+        with stream:
+            compare_training(wrap)
+    dist.destroy_process_group()
+
+
+def test_ddp_waits_for_the_kernels_of_a_messages_callback():
+    ranks.run(train_by_messages, 2)
+
+
 def train_with_fsdp():
     from torch.distributed.device_mesh import DeviceMesh
     from torch.distributed.fsdp import fully_shard
@@ -265,6 +293,23 @@ def train_with_fsdp():
 
 def test_fsdp2():
     ranks.run(train_with_fsdp, 3)
+
+
+def make_meshes():
+    from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
+
+    join(is_bound=True)
+    mesh = init_device_mesh(DEVICE, (2, 1))
+    for dimension, total in enumerate([2, 1]):
+        dist.all_reduce(data := written_late(torch.ones(1)), group=mesh.get_group(dimension))
+        assert data.item() == total
+    assert (DeviceMesh(DEVICE, [1]).get_coordinate() is None) == (dist.get_rank() == 0)
+    dist.barrier()
+    dist.destroy_process_group()
+
+
+def test_a_job_that_is_bound_to_its_device_can_make_meshes():
+    ranks.run(make_meshes, 2)
 
 
 def name_the_device():

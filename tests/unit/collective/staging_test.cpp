@@ -125,5 +125,22 @@ TEST(Staging, ChangesNoResult) {
   }
 }
 
+TEST(Staging, ASendSucceedsOnlyOnceItsReceiveCanStore) {
+  LocalJob job(FlowTransport::udp, 2, 1, {}, 2);
+  Numbers early{1, 2}, late{3}, taken{0};
+  HiddenNumbers hidden({0, 0});
+  const std::vector<Operation> staged = job.start([&](Group& group, int rank) {
+    const StagingScope scope(rank == 1 ? &hidden : nullptr);
+    return rank == 0 ? group.send(bytes(early), 1) : group.receive(hidden.parts(0, 1, bytes(early).size())[0], 0);
+  });
+  job.run(
+      [&](Group& group, int rank) { return rank == 0 ? group.send(bytes(late), 1) : group.receive(bytes(taken), 0); });
+  EXPECT_FALSE(staged[0].done() || staged[1].done());
+  hidden.load_one(0);
+  staged[1].resume();
+  for (const Operation& operation : staged) operation.wait();
+  EXPECT_EQ(hidden.home, early);
+}
+
 }  // namespace
 }  // namespace taketurns

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <thread>
 
 #include "base/per_process.h"
@@ -26,6 +27,11 @@ constexpr size_t kLeastCopyBytes = 64 << 10;
 constexpr int kPartForPause = 8;
 constexpr Duration kShortestPause = std::chrono::microseconds(5);
 constexpr Duration kLongestPause = std::chrono::microseconds(250);
+
+struct Copiers {
+  std::mutex mutex;
+  std::unordered_map<c10::Device, std::unique_ptr<Copier>> by_device;
+};
 
 /// Futures take the pool's other streams for their callbacks, which may run long.
 c10::Stream side_stream(c10::Device device) {
@@ -46,10 +52,6 @@ c10::Event end_of(const c10::Stream& stream) {
 }
 
 Copier& Copier::of(c10::Device device) {
-  struct Copiers {
-    std::mutex mutex;
-    std::unordered_map<c10::Device, std::unique_ptr<Copier>> by_device;
-  };
   auto& copiers = per_process<Copiers>();
   const std::lock_guard lock(copiers.mutex);
   std::unique_ptr<Copier>& copier = copiers.by_device[device];
@@ -60,6 +62,17 @@ Copier& Copier::of(c10::Device device) {
 Copier::Copier(c10::Device device)
     : streams_{side_stream(device), side_stream(device)}, idle_stream_(side_stream(device)) {
   std::thread(&Copier::serve, this).detach();
+}
+
+void Copier::stop_all_at_exit() {
+  [[maybe_unused]] static const int kOnce = std::atexit([] {
+    auto& copiers = per_process<Copiers>();
+    std::vector<Copier*> all;
+    std::unique_lock lock(copiers.mutex);
+    for (const auto& [device, copier] : copiers.by_device) all.push_back(copier.get());
+    lock.unlock();
+    for (Copier* const copier : all) copier->serving_.lock();
+  });
 }
 
 void Copier::wake(Job& job) {
@@ -105,6 +118,7 @@ void Copier::serve() {
                          [this] { return !woken_.empty(); });
     Jobs woken = std::exchange(woken_, {});
     lock.unlock();
+    const std::lock_guard serving(serving_);
     jobs.merge(woken);
     bool has_changed = is_woken;
     for (const auto& [number, job] : jobs) has_changed |= job->advance();

@@ -47,6 +47,8 @@ class Copier {
   /// It lives as long as the process.
   static Copier& of(c10::Device device);
   explicit Copier(c10::Device device);
+  /// Makes exit() stop all threads, before it runs what was registered earlier and unloads PyTorch's kernels.
+  static void stop_all_at_exit();
 
   c10::Device device() const { return idle_stream_.device(); }
   const c10::Stream& idle_stream() const { return idle_stream_; }
@@ -66,6 +68,7 @@ class Copier {
   const c10::Stream idle_stream_;
   std::array<size_t, 2> in_flight_{};
 
+  std::mutex serving_;  // The thread holds it while it uses the device.
   std::mutex mutex_;
   SteadyCondition waking_;
   Jobs woken_;

@@ -190,6 +190,7 @@ void await_abandoned() {
 
 void leave_at_exit(bool has_failed, bool will_finalize) {
   const std::vector<std::shared_ptr<SharedGroup>> groups = SharedGroup::all();
+  Copier::stop_all_at_exit();  // After the lingering groups, which still need copies.
   follow_interrupts();
   std::exception_ptr interruption;
   try {

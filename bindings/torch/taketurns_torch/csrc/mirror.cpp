@@ -110,9 +110,11 @@ bool Mirror::may_launch(Direction direction) const {
   return !ways_[direction].due.empty() && !(is_held_ && direction == Copier::kToDevice) && !is_stopped();
 }
 
+// Only an empty send can succeed before the device has reached it. It then has a source.
 bool Mirror::is_at_rest() const {
   const auto is_idle = [this](Direction way) { return ways_[way].in_flight == 0 && !may_launch(way); };
-  return is_idle(Copier::kToHost) && is_idle(Copier::kToDevice) && (loaded_ > 0 || is_stopped());
+  return is_idle(Copier::kToHost) && is_idle(Copier::kToDevice) &&
+         (loaded_ > 0 || is_stopped() || operation_->source() >= 0);
 }
 
 bool Mirror::is_busy() const {
@@ -201,13 +203,6 @@ void Mirror::finish() {
   resting_.wait(lock, [this] { return is_at_rest(); });
   freed.swap(regions_);
   TORCH_CHECK_WITH(DistBackendError, fault_.empty(), "taketurns: ", fault_);
-}
-
-void Mirror::cancel() {
-  std::unique_lock lock(mutex_);
-  if (loaded_ == 0 && fault_.empty())
-    fault_ = c10::str("the group was aborted before ", device(), " had reached the call");
-  resting_.wait(lock, [this] { return is_at_rest(); });
 }
 
 bool Mirror::hold(bool may_have_stored) {

@@ -41,8 +41,6 @@ class Mirror final : public Staging, public Copier::Job {
   bool rests_within(Duration limit) const;
   /// Stores all results, even after a failure, and waits for that. Then it frees the pinned memory.
   void finish();
-  /// Once the operation has ended: fails the call if the device has not reached it, and waits until it is at rest.
-  void cancel();
 
   /// Stores nothing until let_go(). Returns false instead if a copy is due, or if one has been made that may not.
   bool hold(bool may_have_stored);

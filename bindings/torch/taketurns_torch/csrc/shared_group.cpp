@@ -104,7 +104,7 @@ void SharedGroup::abort(const std::string& reason) {
   });
   if (last) last->wait_for(kForever);
   for (const auto& task : unfinished()) {
-    if (Mirror* const mirror = task->buffers().mirror()) mirror->cancel();
+    if (const Mirror* const mirror = task->buffers().mirror()) mirror->rests_within(kForever);
   }
 }
 

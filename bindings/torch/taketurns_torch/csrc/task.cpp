@@ -238,7 +238,10 @@ void Task::check_success() const {
   if (!error) return;
   // Programs look for the word "timeout", which PyTorch's own backends use.
   const char* timeout = error->code() == ErrorCode::deadline ? " (the process group's timeout has passed)" : "";
-  C10_THROW_ERROR(DistBackendError, c10::str("taketurns: ", error->what(), timeout));
+  const Mirror* const mirror = buffers_.mirror();
+  const bool is_late = error->code() == ErrorCode::deadline && mirror != nullptr && mirror->loaded() == 0;
+  const std::string cause = is_late ? c10::str("; ", mirror->device(), " has not reached the call on this rank") : "";
+  C10_THROW_ERROR(DistBackendError, c10::str("taketurns: ", error->what(), timeout, cause));
 }
 
 void Task::write_back() {
