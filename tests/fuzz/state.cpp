@@ -19,7 +19,9 @@ void put_history(FuzzedDataProvider& input, std::span<std::byte> copy) {
   const std::span body = copy.subspan(kStateCopySize + sizeof(uint64_t));
   Encoder output(body);
   if (copy[sizeof(uint64_t)] == std::byte{StateCopy::kVersion}) {
-    const std::vector state = input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange<size_t>(0, 128));
+    const uint8_t mask = input.ConsumeBool() ? 0xff : 1;  // Otherwise a flag would seldom let the last fields be read.
+    std::vector state = input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange<size_t>(0, 128));
+    for (uint8_t& byte : state) byte &= mask;
     output(std::as_bytes(std::span(state)));
   }
   const auto count = input.ConsumeIntegralInRange<uint8_t>(0, 4);
