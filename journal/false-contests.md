@@ -64,12 +64,19 @@ A moving queue trades against overloads of rings between noisy machines. With lo
 | A flow that has just missed a drain joins the next at a slight fall. | Long periods drift apart, so one flow shortened the queue alone each time. A latecomer's floor stayed 40 µs high, and it had a third more than its share. | Shorter periods cured that too, but gave `vm-caps` 1.034 for 1.023. |
 | A flow on three trunks or more does not drain their usual queues. | `cluster-on-a-shallow-chain`: 0.9% late to 0.5% | None was seen. With two trunks, `loaded-chain` had a late burst. |
 
+Drains had also helped a `fair` job beside long bursts, which then took 1.58 equal shares. The long job still doubted its rate, which raises its floor. It no longer does so once it has measured three quarters of its NIC's rate. With two thirds that gave 1.34, but starved a job on a long path.
+
 Blocking FSDP jobs lose 76 ms in an iteration, and 72 with no drains. `fair` gains as much.
 
 ## One pause made a host busy
 
 This was no contest, but was found with the same traces. After a pause of 232 ms, a host counted as busy for six seconds, and kept 10 ms of data in its NIC. A ring's acks waited behind that and came in bunches.
 The job then measured twice its true rate, took itself for slowed, and deferred although it was alone. One absence now counts for at most 8 ms. The worst burst of that scenario fell from 1.5 to 2.0 replay times to 1.11 to 1.16.
+
+## Equal flows lock their phases
+
+Two flows under `fair` widened an offset of 30 ms to 33.4, with or without drains. Both were paced exactly, so one always queued behind the other's packet, read 7 µs more, and had 5% less.
+Their paces now vary by 1.5% at random. Eleven sizes of that, from 1% to 20%, all gave 30.7 to 32.3 ms, but 5% made three shares unequal. Weights that rise along a burst cannot lock.
 
 ## What is left
 

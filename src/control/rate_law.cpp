@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/random.h"
+
 namespace taketurns {
 namespace {
 
@@ -32,6 +34,10 @@ constexpr double kLongestReach = 3e-3;
 constexpr double kBelowEmpty = 1.5;
 // A neighbour that is off its core leaves a flow alone for less than this.
 constexpr Duration kAloneFor = std::chrono::milliseconds(30);
+// Flows whose weights never change lock their phases, and one then always waits behind the other's packet. So after
+// this many round trips their paces vary at random, over this part.
+constexpr double kSteadyTrips = 100;
+constexpr double kDither = 0.03;
 constexpr Duration kOverflowReports = std::chrono::milliseconds(100);  // A receiver's come at least this often.
 constexpr Duration kShortBuffer = std::chrono::microseconds(40);       // It limits a fast sender's lead.
 
@@ -305,7 +311,9 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
                             ? kFirstGrowth
                             : std::clamp((aim - predicted) * params_.loop_gain / (trip_ + lag) + growth, -0.8, 1.0);
   const bool makes_room = flow.now < makes_room_until_ && peak() > 0.9 * limit_;
-  pace_ = contested(std::min(makes_room ? limit_ / 2 : most, share_ * (1 + restrained(change))));
+  const bool is_steady = !takes_turns_ && !is_uncontended_ && age_ >= kSteadyTrips;
+  const double dither = is_steady ? kDither * (Random(flow.now.time_since_epoch().count()).uniform() - 0.5) : 0;
+  pace_ = contested(std::min(makes_room ? limit_ / 2 : most, share_ * (1 + restrained(change) + dither)));
 }
 
 // The queue is gone, so the flow whose turn it was has ended. This one opens again, as far as adds two levels to it.

@@ -73,6 +73,8 @@ constexpr double kGuessedPart = 0.6;
 constexpr double kDoubtingLoss = 0.7;
 constexpr double kUsualSprint = 16;
 constexpr double kMostLaterGuess = 2;
+// It does not if its NIC is less than this many times as fast as its best. Its floor would starve `fair` traffic.
+constexpr double kDoubtfulRoom = 1.3;
 
 // A sprint adds this weight. A multiple of a starved burst's own would be too little.
 constexpr double kSprintWeight = 25;
@@ -135,8 +137,9 @@ double floor_weight(const Position& at, double rest) {
 
 // A job that is born beside others has measured only its share, so its floor would come late.
 double TurnPolicy::rate_over_best(double done, const FlowFacts& flow) const {
-  const double later =
-      last_.lost > kDoubtingLoss ? 1 / std::max(1 - last_.spent / kUsualSprint, 1 / kMostLaterGuess) : 1;
+  const double later = last_.lost > kDoubtingLoss && room_in_nic(flow) > kDoubtfulRoom
+                           ? 1 / std::max(1 - last_.spent / kUsualSprint, 1 / kMostLaterGuess)
+                           : 1;
   const double guess = weighed_ > 1 ? later : std::pow(kFirstGuess, std::max(0.0, 1 - done / kGuessedPart));
   return std::min(guess, std::max(1.0, room_in_nic(flow)));
 }
