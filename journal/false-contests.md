@@ -66,6 +66,10 @@ A moving queue trades against overloads of rings between noisy machines. With lo
 
 Drains had also helped a `fair` job beside long bursts, which then took 1.58 equal shares. The long job still doubted its rate, which raises its floor. It no longer does so once it has measured three quarters of its NIC's rate. With two thirds that gave 1.34, but starved a job on a long path.
 
+That chain was back at 1.0% after later changes, with or without contests. A floor that makes up for three trunks or more sooner gave 0.7%. Release 0.5 has under 0.1%.
+
+A lone claim on a buffer of 2 ms loses as much as several do, and gave way to itself. Claims no longer take turns there, and `tcp-on-two-trunks` has 1.7% late for 3% to 4%.
+
 Blocking FSDP jobs lose 76 ms in an iteration, and 72 with no drains. `fair` gains as much.
 
 ## One pause made a host busy
@@ -82,4 +86,5 @@ Their paces now vary by 1.5% at random. Eleven sizes of that, from 1% to 20%, al
 
 - **Flows with unlike levels still convict each other,** and a contest is a poor answer to that: it fills the buffer. Next, let a first conviction behind a few milliseconds only raise the flow's level to the noisy one.
 - Several claims lose 4% to 6% of their packets, which crushes TCP. With gentler claims an empty queue would be proof that TCP has gone. Slower growth alone cut the loss by a quarter, and slowed the jobs by 0.1.
-- The guard has grown, to 1,060 lines.
+- On busy hosts the queue falls at each absence, and the drains that flows then join keep the weights from acting. A short burst beside a long one is late in 4 seeds of 200. Joining none there left 3, one of them at 4.5 shares.
+- The guard has grown, to 1,070 lines. Nothing here was run on the rig beside real CUBIC or BBR.
