@@ -2,13 +2,15 @@
 
 **The question.** Does the new law close the gap between `fair` and the central order at true rates, with nothing stated? For equal jobs of many senders it does. For uneven clusters it does not, and from 400 Gbit/s on it is worse than release 0.5.
 
-Figures are simulated whole-run slowdowns, from shortly before the law's last fixes. A cell adds the loss and the bursts over the bound. The rings have a tenth of the mission's times.
+Unless a row says otherwise, figures are simulated whole-run slowdowns, from shortly before the law's last fixes. A cell adds the loss and the bursts over the bound. The rings of 12, 24 and 50 have a tenth of the mission's times. The whole mission was not played.
 
 | Case, on seeds that were not tuned on | The new law | Release 0.5 | Central order | Target |
 | --- | --- | --- | --- | --- |
 | Three jobs of eight senders, three seeds | 1.008, 1.0%, 0 | 1.447, 0.6%, 0 | 1.002 | 1.01 |
 | Four rings of 24 on one spine, three seeds | 1.114, 0.2%, 0 | 1.209, 1.2%, 0 | 1.011 | 1.03 |
 | Eight rings of 12 on two spines, three seeds | 1.100, 0.1%, 0 | 1.084, 1.0%, 0 | 1.010 | 1.03 |
+| `bench/scale mission-wide-cut --duration 3s`, at its true times, one seed | 1.100, 0.2%, 0 | 1.050, in an earlier run | 1.009 | |
+| Three jobs of four senders on real sockets, four runs by turns, which the lab distrusted for late timers | 1.11, 1.10, 1.03, 1.04 | 1.03, 1.22, 1.41, 1.42 | | 1.02 |
 | A lone ring of 50, its first eight bursts, three seeds | 1.069 | 1.020 | 1.004 | |
 | `bench/clusters 1000-1013` | 1.176, 1.5%, 394 | 1.171, 0.9%, 198, in an earlier run | 1.079 | 1.11, 0.2%, 0 |
 | The six of them with the most loss | 1.262, 3.2%, 375 | 1.214, 1.3%, 181 | 1.095 | |

@@ -96,8 +96,10 @@ void play(FuzzedDataProvider& input) {
   const Refusal of_sender = put_state(input, a, "sender");
   const Refusal of_receiver = put_state(input, b, "receiver");
   const StreamOptions options{.durable = true, .no_rivals = true, .timeout = 500ms, .seekable = input.ConsumeBool()};
-  const Sink* const sink = open_unless_refused(of_receiver, [&]() -> auto& { return b.open_sink(options); });
-  SendStream* const opened = open_unless_refused(of_sender, [&]() -> auto& { return a.open_sender(b, options); });
+  const Sink* const sink = open_unless_refused(
+      of_receiver, [&]() -> auto& { return b.open_sink(options); });
+  SendStream* const opened = open_unless_refused(
+      of_sender, [&]() -> auto& { return a.open_sender(b, options); });
   if (sink == nullptr || opened == nullptr) return;
   SendStream& sender = *opened;
   bool has_awaited = false;

@@ -11,7 +11,16 @@ from typing import Any
 
 from .options import Options
 
-__all__ = ["Options", "declare_burst", "events", "process_group", "prometheus", "register", "set_computing", "statistics"]
+__all__ = [
+    "Options",
+    "declare_burst",
+    "events",
+    "process_group",
+    "prometheus",
+    "register",
+    "set_computing",
+    "statistics",
+]
 
 NAME = "taketurns"
 
