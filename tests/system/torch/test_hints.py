@@ -155,13 +155,13 @@ def test_nested_passes_do_not_cut_the_burst():
 def train_with_checkpoints_and_no_hint():
     dist.init_process_group("taketurns")
     model = wrapped(4, is_reentrant=True)
-    longest = 0
-    for _ in range(6):
-        time.sleep(4 * longest)  # As a forward pass, which is the longest pause however busy the machine is.
-        dist.barrier()
+    forward, steady_steps = 0.6, 0  # It must be the longest pause however busy the machine is, and the same each time.
+    while steady_steps < 6:
         began = time.monotonic()
         step(model)
-        longest = max(longest, time.monotonic() - began)
+        dist.all_reduce(longest := torch.tensor(time.monotonic() - began), dist.ReduceOp.MAX)
+        forward, steady_steps = (8 * longest.item(), 0) if 4 * longest > forward else (forward, steady_steps + 1)
+        time.sleep(forward)
     assert expected_bytes() == pytest.approx(4 * LAYER_BYTES, rel=0.02)
 
 
