@@ -324,9 +324,9 @@ double RateLaw::reopening() const {
 }
 
 // A shift between flows leaves the queue as it is, so it may be faster than the queue's own moves. That rests on the
-// price, which takes some round trips to learn. A short burst that trusted it sooner would swing the queue.
+// price, which takes some round trips to learn. A short burst that trusted its first one would swing the queue.
 double RateLaw::shift(double target) const {
-  const double gain = (params_.shift - 1) * std::clamp(age_ / (2 * params_.shift) - 1, 0.0, 1.0);
+  const double gain = (params_.shift - 1) * std::min(1.0, age_ / (2 * params_.shift));
   // A price that the queue has left far behind holds no flow back, unless only a drain has emptied it.
   const double price = holds_price() ? price_ : std::min(price_, std::max(1.5 * queue_, target));
   // A target that is short beside the round trip would move the shares by a few percent in each.
