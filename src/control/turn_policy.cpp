@@ -14,10 +14,6 @@ namespace {
 // most at first, since all that a burst has at its end is what another's floor must match.
 constexpr double kProgressPower = 3.1;
 constexpr double kProgressStart = 0.3;
-// A flow hears of its progress this many round trips late, so a burst of a few is near its end from the start.
-constexpr double kBlindTrips = 2;
-// Up to this part of a solo time that does not count, or a long follower would press on its leader.
-constexpr double kBriefBlindness = 0.12;
 // Halfway through, the weight is the square of this many seconds over the solo time. Short bursts then pass long ones,
 // which costs those little.
 constexpr double kUsualSolo = 0.075;
@@ -119,9 +115,8 @@ double for_trunks(double lack, double rest) { return std::clamp(lack * lack, 1.0
 
 double turn_weight(const Position& at, double most_by_size, double rest) {
   const double by_size = std::clamp(std::pow(kUsualSolo / at.solo.count(), 2), kLeastSizeWeight, kMostSizeWeight);
-  const double sent = 1 - (1 - at.done) / (1 + std::max(0.0, kBlindTrips * at.trip - kBriefBlindness));
   return std::min(by_size, std::max(most_by_size, kLeastSizeWeight)) *
-         std::pow((sent + kProgressStart) / (0.5 + kProgressStart), kProgressPower) *
+         std::pow((at.done + kProgressStart) / (0.5 + kProgressStart), kProgressPower) *
          std::pow(for_trunks(at.lost / kBorneLoss, rest), at.done);
 }
 
