@@ -187,8 +187,9 @@ void RateLaw::measure_peak(const PathEstimate& path) {
 }
 
 double RateLaw::ceiling() const {
-  // A first burst's peak may be only a small share, so any queue far below the target is reason to pass it.
-  const double spare_trips = std::max(bare_trips_, burst_number_ <= 1 ? 1.5 * empty_trips_ : 0);
+  // A first burst's peak may be only a small share, so any queue far below the target is reason to pass it. After loss,
+  // the queue may be short only because others have slowed down.
+  const double spare_trips = std::max(bare_trips_, burst_number_ <= 1 && !has_lost_ ? 1.5 * empty_trips_ : 0);
   const double headroom = is_starting_ ? 8 : params_.headroom + std::min(spare_trips / 5, 2.0);
   // A peak may have been measured while the path was crippled.
   const double least = has_price_ ? (bare_trips_ > 10 ? params_.first_window * packet_ / trip_ : 0) : opening_;
