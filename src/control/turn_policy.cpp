@@ -51,8 +51,6 @@ constexpr double kUsualLeadAcks = 10;
 // only one is busy. Its floor makes up for the rest once it has lost this part of its time.
 constexpr double kPathPower = 0.9;
 constexpr double kBorneLack = 0.7;
-// Beyond two trunks it does so sooner, by this power of their number, since more of them are then busy at once.
-constexpr double kBornePower = 0.6;
 // Its turn does so from this many solo times on, and only toward its end, so that it stays behind those ahead of it.
 constexpr double kBorneLoss = 0.15;
 // Bursts below this many seconds do so less, since a crowd of them would only overflow the buffers.
@@ -93,15 +91,13 @@ double time_lost(const BurstProgress& burst, Seconds solo, const FlowFacts& flow
 /// Where one flow stands in a burst.
 struct Position {
   Position(const BurstProgress& burst, const FlowFacts& flow, double job, double rate_over_best)
-      : trunks(flow.trunks),
-        solo(burst.solo_time),
+      : solo(burst.solo_time),
         trip(flow.round_trip / solo),
         own(burst.fraction()),
         done(std::min(job, own)),
         lead(std::min(own - job, kMostLead)),
         lost(time_lost(burst, solo / rate_over_best, flow)) {}
 
-  int trunks;
   Seconds solo;
   double trip;  // In solo times.
   double own;   // The part of its bytes that it has delivered,
@@ -121,11 +117,10 @@ double turn_weight(const Position& at, double most_by_size, double rest) {
 }
 
 double floor_weight(const Position& at, double rest) {
-  const double borne = at.trunks > 2 ? kBorneLack * std::pow(2.0 / at.trunks, kBornePower) : kBorneLack;
   const double late = std::pow(at.lost / kFloorWait, kFloorPower);
   return kMostFloor * late / (1 + late) *
          std::exp(-kFloorSlope * (at.done - 0.5) - kFloorLeadSlope * std::max(at.lead, 0.0)) *
-         for_trunks(at.lost / (borne * (at.own + 0.25)), rest);
+         for_trunks(at.lost / (kBorneLack * (at.own + 0.25)), rest);
 }
 
 }  // namespace
