@@ -259,6 +259,9 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
   }
   urgency_ = flow.share.urgency + std::log(flow.share.part);
   recent_loss_ *= 1 - trips / params_.loss_trips;
+  // A sample stands for at most one round trip, so a flow that loss has starved from its start would crawl for dozens.
+  const bool is_loss_old = to_seconds(path.since_last_batch) > params_.loss_trips * trip_;
+  if (peak() == 0 && !losses_.policer() && is_loss_old && noise_.queue() < level() / 2) recent_loss_ = 0;
   cut_ *= 1 - trips / params_.cut_trips;
   grain_ = to_seconds(flow.grain);
   bridge_ = to_seconds(flow.reply_allowance) + params_.stall_in_noises * noise_.mean();
