@@ -35,8 +35,6 @@ class JobStanding {
   void on_news(const BurstNews& news, Time now);
   Duration news_interval() const;
   bool is_losing_time() const;
-  /// Whether the reports in Acks can reach round a ring of so many ranks. News would then only repeat them, and later.
-  bool hears_all(int ranks) const { return has_reports_ && ranks <= 1 + std::ssize(ProgressReport{}); }
 
   /// The least fraction that a flow of this endpoint, or of a nearby one, has delivered.
   double slowest(Time now) const;

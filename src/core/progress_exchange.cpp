@@ -46,7 +46,7 @@ void ProgressExchange::ask() {
   if (!context_.bursts.is_losing_time()) return;
   const auto job = widest_job();
   due_ = job ? context_.clock.now() + context_.bursts.news_interval() : kNever;
-  if (!job || context_.bursts.hears_all(job->size)) return;
+  if (!job) return;
   const unsigned powers = std::bit_width(static_cast<unsigned>(job->size - 1));
   for (unsigned tries = 0, asked = 0; tries < powers && asked < kPartners; ++tries) {
     const int64_t offset = int64_t{1} << (job->rank + turn_++) % powers;

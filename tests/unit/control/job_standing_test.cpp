@@ -57,8 +57,6 @@ TEST(JobStanding, NeedsNewsOnlyWhileItLosesTime) {
   HalfwayWorker in_a_ring(2ms);
   in_a_ring.job.on_report(&late, late.job.report(late.now).value(), late.now);
   EXPECT_FALSE(in_a_ring.job.is_losing_time());
-  EXPECT_TRUE(in_a_ring.job.hears_all(5));
-  EXPECT_FALSE(in_a_ring.job.hears_all(6) || late.job.hears_all(3));
   late.deliver(late.part, 5'000'000, late.now + 5ms);
   EXPECT_FALSE(late.job.is_losing_time());
 }
