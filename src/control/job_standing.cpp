@@ -14,10 +14,8 @@ constexpr Bytes kBytesPerNews{48'000};
 constexpr Duration kLeastNewsInterval = std::chrono::microseconds(100);
 // It counts for so many of those intervals,
 constexpr double kNewsLife = 1.3;
-// and is needed once a burst has lost this part of its solo time. One whose Acks bring reports needs it only in a
-// collision.
+// and is needed once a burst has lost this part of its solo time. One whose Acks bring reports needs none.
 constexpr double kNeedsNews = 0.05;
-constexpr double kNeedsMoreNews = 0.25;
 // Two ranks are in the same burst if they began within this part of a solo time, and their sizes are within this
 // factor.
 constexpr double kSameStart = 0.5;
@@ -74,9 +72,8 @@ Duration JobStanding::news_interval() const {
 
 bool JobStanding::is_losing_time() const {
   const auto burst = bursts_.backlog() > Bytes() ? bursts_.progress() : std::nullopt;
-  return burst && burst->solo_time > Duration{} &&
-         burst->age - peers_.round_trip() >
-             burst->solo_time * (position() + (has_reports_ ? kNeedsMoreNews : kNeedsNews));
+  return !has_reports_ && burst && burst->solo_time > Duration{} &&
+         burst->age - peers_.round_trip() > burst->solo_time * (position() + kNeedsNews);
 }
 
 double JobStanding::position() const {
