@@ -38,6 +38,8 @@ constexpr Duration kAloneFor = std::chrono::milliseconds(30);
 // this many round trips their paces vary at random, over this part.
 constexpr double kSteadyTrips = 100;
 constexpr double kDither = 0.03;
+// In packets for each round trip.
+constexpr double kSparsestPace = 0.25;
 constexpr Duration kOverflowReports = std::chrono::milliseconds(100);  // A receiver's come at least this often.
 constexpr Duration kShortBuffer = std::chrono::microseconds(40);       // It limits a fast sender's lead.
 
@@ -252,16 +254,20 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
   const double trips = elapsed / trip_;
   follow_departures(elapsed, lag);
   age_ += trips;
+  // A sample stands for at most one round trip, so a flow that loss has starved from its start would crawl for dozens.
+  const bool is_sparse = to_seconds(path.since_last_batch) > params_.loss_trips * trip_;
   if (queue_ > std::min(3 * level() - 2 * quiet_level(), target_) / 2 + noise_.mean()) {
     bare_trips_ = broken(bare_trips_, trips);
   } else if (count(flow.backlog) > pace_ * trip_) {  // A pace that the application does not use proves nothing.
     bare_trips_ += trips;
+    if (is_sparse && has_lost_its_start()) {
+      bare_trips_ += params_.loss_trips;
+      recent_loss_ = 0;
+    }
   }
   urgency_ = flow.share.urgency + std::log(flow.share.part);
   recent_loss_ *= 1 - trips / params_.loss_trips;
-  // A sample stands for at most one round trip, so a flow that loss has starved from its start would crawl for dozens.
-  const bool is_loss_old = to_seconds(path.since_last_batch) > params_.loss_trips * trip_;
-  if (peak() == 0 && !losses_.policer() && is_loss_old && noise_.queue() < level() / 2) recent_loss_ = 0;
+  if (peak() == 0 && !losses_.policer() && is_sparse && noise_.queue() < level() / 2) recent_loss_ = 0;
   cut_ *= 1 - trips / params_.cut_trips;
   grain_ = to_seconds(flow.grain);
   bridge_ = to_seconds(flow.reply_allowance) + params_.stall_in_noises * noise_.mean();
@@ -318,6 +324,9 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
   const bool is_steady = !takes_turns_ && !is_uncontended_ && age_ >= kSteadyTrips;
   const double dither = is_steady ? kDither * (Random(flow.now.time_since_epoch().count()).uniform() - 0.5) : 0;
   pace_ = contested(std::min(makes_room ? limit_ / 2 : most, share_ * (1 + restrained(change) + dither)));
+  // On a short path a slow flow's probes are many round trips apart, so it would not see an incast end.
+  if (has_lost_its_start() && trip_ < kShortTrip)
+    pace_ = std::max(pace_, std::min(share_, kSparsestPace * packet_ / trip_));
 }
 
 // The queue is gone, so the flow whose turn it was has ended. This one opens again, as far as adds two levels to it.

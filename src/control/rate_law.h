@@ -45,6 +45,7 @@ class RateLaw final : public Controller {
   double level() const;
   double delay_of(const PathEstimate& path) const;
   bool holds_price() const;
+  bool has_lost_its_start() const { return burst_number_ <= 1 && has_lost_ && !losses_.policer(); }
   void follow_departures(double elapsed, double lag);
   void measure_peak(const PathEstimate& path);
   double ceiling() const;
