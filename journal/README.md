@@ -28,13 +28,15 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | --- | --- | --- |
 | [00-why-turns-emerge](00-why-turns-emerge.md) | Give a burst more weight as it progresses, so that any offset between jobs grows. | Stands |
 | [small-law](small-law.md) | Set the rate to a bid divided by a power of the queue, and give each job a budget of weight. | Stands |
-| [one-law](one-law.md) | Replace that law and its estimators with one loop, one curve, and a level that follows the noise. | A patch |
-| [sharing-a-policer](sharing-a-policer.md) | Behind a policer, bear more loss the slower the flow is, and let data be the probes. | A patch |
-| [the-loop](the-loop.md) | Cure the loop's faults at their causes: keep its own swings out of the noise, and its fictions out of the share. | A patch |
+| [one-law](one-law.md) | Replace that law and its estimators with one loop, one curve, and a level that follows the noise. | Stands |
+| [sharing-a-policer](sharing-a-policer.md) | Behind a policer, bear more loss the slower the flow is, and let data be the probes. | Stands |
+| [the-loop](the-loop.md) | Cure the loop's faults at their causes: keep its own swings out of the noise, and its fictions out of the share. | Stands |
 | [noise-at-any-rate](noise-at-any-rate.md) | Measure spikes against one delay on each side, and let the level rise gently and then no more. | Stands |
 | [the-rate-alone](the-rate-alone.md) | A late burst bids more for a few round trips, to measure its link in place of guessing it. | Stands |
-| [wide-jobs](wide-jobs.md) | Bring the floor late, keep the age of reports out of the lead, and do not take hashed paths for noise. | A patch |
+| [wide-jobs](wide-jobs.md) | Bring the floor late, keep the age of reports out of the lead, and do not take hashed paths for noise. | Stands |
 | [law-between-machines](law-between-machines.md) | Whether that law takes turns between real machines, and where the time goes. | Measured |
+| [before-the-landing](before-the-landing.md) | Keep the new law's failures and their suspected causes. | A record |
+| [landing-the-law](landing-the-law.md) | Land it, mostly by taking changes back, although some rows are worse than release 0.5's. | Stands |
 | [many-jobs-on-many-machines](many-jobs-on-many-machines.md) | Whether wide rings take turns on 32 machines, also under faults, and where the time goes. | Measured |
 | [merged-price-law](merged-price-law.md) | Use one curve for all rates, learn the buffer, and wrap the law in its guard. | Stands |
 | [one-price](one-price.md) | What each flow estimated by itself set its share, at true rates and in long bursts. | Stands |
@@ -51,12 +53,12 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [training-styles](training-styles.md) | Treat an iteration as one burst only if it has a long pause. | Stands |
 | [long-bursts](long-bursts.md) | Limit the length that lowers a burst's weight, so that long bursts take turns too. | Not yet enough |
 | [overlapped-buckets](overlapped-buckets.md) | Let buckets that are sent during computing give way. | Simplified by training-styles |
-| [hints](hints.md) | Let a job say when it computes, and judge the law on real PyTorch jobs. | Unfinished, with the next law |
+| [hints](hints.md) | Let a job say when it computes, and judge the law on real PyTorch jobs. | Stands |
 | [bytes-that-are-not-progress](bytes-that-are-not-progress.md) | Count only acknowledged bytes as a burst's progress. | Stands |
 | [real-rings](real-rings.md) | Allow for a real thread's passes, where a buffer holds only a few batches. | Stands |
 | [switch-class](switch-class.md) | Mark the data, and run no guard where the operator gives it a class. | Stands |
 | [level-beside-tcp](level-beside-tcp.md) | In the new law, let the level follow the queue that outlasts a drain. | Replaced by hard-drain-test |
-| [hard-drain-test](hard-drain-test.md) | Compete only once a queue has outlasted every flow's drain, and then claim a window. | A patch |
+| [hard-drain-test](hard-drain-test.md) | Compete only once a queue has outlasted every flow's drain, and then claim a window. | Stands |
 | [false-contests](false-contests.md) | Make a draining flow really yield, and let claims end their contest together. | In use |
 | [real-machines](real-machines.md) | Ask four machines whether jobs take turns and collectives beat TCP. | Mostly they do not |
 | [late-bursts](late-bursts.md) | Let every estimate recover, and tell a cable's loss and a crowd's queue by evidence. It ends with the next steps. | Stands |

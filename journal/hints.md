@@ -4,7 +4,7 @@ Four equal DDP jobs lost 9% to 19% of a step to sharing under release 0.5, where
 small first bucket is longer than the forward pass, and contention moves both. Buckets that were sent during the backward pass also bid as if their job stood still.
 The backend knows both facts, so it now states them. [Overlapped buckets](overlapped-buckets.md) had turned that down, as "only for PyTorch, and wrong for a hook that blocks".
 
-**The hints are part of [the next law](unfinished/README.md), and not yet of a release.** Under release 0.5's law they did not pass their own tests, as the last section says.
+The hints came with [the new law](landing-the-law.md). Under release 0.5's law they did not pass their own tests, as the last section says.
 
 All real runs here are of [the benchmark](../docs/lab/real-jobs.md), on six cores of a virtual machine whose other 26 cores were busy with simulations. The law changed under these
 trials, so only figures within one table compare. Tuning runs lasted 8 to 10 s, in which the first steps weigh more than in the usual 12 s.

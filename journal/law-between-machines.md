@@ -101,7 +101,7 @@ And TCP's bursts read as 2 to 7 ms of noise, so that five hosts of six never com
 
 ### The law as it stands
 
-This is [the patch](unfinished/README.md), but for a line about policers, on a fourth set of machines. The old law ran with its own plans. The contenders ran by turns, and cells give one figure for each run.
+This is [the patch](before-the-landing.md), but for a line about policers, on a fourth set of machines. The old law ran with its own plans. The contenders ran by turns, and cells give one figure for each run.
 A job beside TCP sums half as much. Iterations are the worst job's mean in the second half, and the ideal one is 421 ms.
 
 | Case | Contender | Call, ms | Iteration, ms | Longest call, ms | Calls over the bound | Most time stolen |

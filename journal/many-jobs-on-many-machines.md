@@ -23,3 +23,50 @@ The median machine had 2% to 6% of its time stolen, and the worst 17% to 42%. Ev
 I blamed the noisy hosts. But simulated groups did the same with no noise at all. The simulator had flattered because its wide jobs were the lab's workers, which hand over a whole burst at once, and not real groups, which queue a ring's steps one by one.
 
 My second guess was the grid's second level. One ring of 32 in its place was no better: 1.19 limits for 1.21 with no noise, and 1.75 for 1.40 with 1 ms of jitter. Its hops had a single segment, and so idled for each delay.
+
+## A second question: which part of the law loses there?
+
+After [groups told the law of their calls](turns-for-groups.md), and with [a new measure of noise](noise-at-any-rate.md), simulated rings ran at 1.10. On 32 other machines they were **worse** than before. So those machines played the builds and the parts by turns.
+Each cell is one run of the rings of 8, with bursts of 300 ms. The worst machine had 19% to 49% of its time stolen, and that varies by more than most of these differences.
+
+| Build | Slowdown, and late calls |
+| --- | --- |
+| CUBIC | 1.42, 0; 1.43, 0 |
+| The law of the first answer | 1.49, 0 |
+| With groups' calls | 1.46, 2 |
+| With the new noise, whose level stops at 4 ms | 1.54, 24; 1.56, 20; 1.44, 2 |
+| Its `fair` | 1.52, 11 |
+| That with no lead | 1.62, 37 |
+| 3 times the level; 6 times | 1.35, 1; 1.41, 0 |
+| 3 times the level and the window | 1.34, 15; 1.39, 2 |
+| 3 times the level, and a quarter of the lead's slope | 1.41, 1 |
+| **3 times the level and the window, and a quarter of the lead's slope** | **1.24, 0; 1.29, 0** |
+| 6 times the level, twice the window, and 0.4 of that slope | 1.45, 2 |
+
+A trace of a lone ring of 32 showed why. A busy host's delay stays up by 5 to 14 ms for 50 ms at a time. The median weight was 0.02 where 0.4 is meant, since every rank leads the slowest, so flows aimed at a queue of 1 to 2 ms.
+The level now goes on rising for such hosts. The wider window and the gentler lead are **not adopted**: two runs are little, and the simulator's tests were not run with them. They are the next thing to try, on noisy paths only.
+
+The same build had rings of all 32 at 2.09, with 38 of 81 calls late, and they were not played again. A lone ring of 32 took 1.7 to 2.9 limits under each single change, against CUBIC's 1.3 to 1.5.
+It took 1.36 as one row with the higher level, the wider window, no drains and no lead.
+
+## Faults at peak load
+
+This build had the higher level. A rank was killed at 32 s, a machine froze for 3 s at 64 s, half of the jobs started again together at 96 s, and a machine was cut off for 3 s at 130 s. It is one run, and every sum was right.
+
+The slowdown was 1.42, and 1.86 in the slowest 1%. Of 1,268 calls 7 were late. Four or five of those began at a freeze or a cut, and one was a new start's first; whether their jobs held the failed machine was not checked.
+In spans of 5 s the slowdown was 1.19 before the first fault, and stayed between 1.25 and 1.60 after it. So the rings were finding their turns, and did not find them again within 20 iterations.
+
+## Where the time goes
+
+One job has eight ranks on each of the 32 machines, on four cores. The limit is the time of a host's bytes at 200 Mbit/s: 310 ms for 4 MB, and 1.94 s for 25 MB. Times are medians in limits, from one run.
+
+| | 4 MB | CUBIC | 25 MB | CUBIC | Three rings of 8 on each host | CUBIC |
+| --- | --- | --- | --- | --- | --- | --- |
+| Half of the ranks have finished | 2.20 | 1.53 | 1.77 | 1.18 | 2.40 | 2.52 |
+| 90% | 2.21 | 1.58 | 1.77 | 1.37 | 2.41 | 2.65 |
+| The last | 2.22 | 1.59 | 1.77 | 1.39 | 2.43 | 2.72 |
+| The first call | 2.49 | 1.64 | 1.90 | 1.16 | 3.51 | 3.44 |
+| Cores in use on a machine, of 4 | 0.40 | 0.27 | 0.48 | 0.52 | 0.26 | 0.08 |
+
+There is no long tail, and nothing is on disk. The processors are nearly idle, so the ranks wait: for the flow of the noisiest host, which takes its delay for a queue. In the lone ring's trace, the three flows with the largest backlogs had medians of 147 to 182 Mbit/s, and a tenth of their samples were below 37 to 88.
+Sums of 256 ranks take 1.40 and 1.27 times the TCP ring's time. The run of 1,024 ranks on 128 machines waits until these 32 pass.

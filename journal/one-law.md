@@ -2,7 +2,7 @@
 
 **The problem.** Release 0.5's law had a rule and a constant for each case, in 5,434 lines. [Between real machines](law-between-machines.md) it starved jobs, and it took no turns beyond 2 ms of round trip.
 A prototype of 541 lines did better there. It measures its own share from one-way delays, paces toward a queue on one fixed curve, and raises that curve with the path's noise.
-This page records what it took to make a product of it. **That is not finished:** the law is [a patch](unfinished/README.md), and not yet the default.
+This page records what it took to make a product of it. [The landing](landing-the-law.md) tells the rest.
 The sections up to [small bursts](#small-bursts) describe its first form, which failed 54 tests. [The loop](the-loop.md) has the causes that traces then showed.
 
 Figures are simulated unless they say otherwise, on seeds 1 to 5, which were used in tuning. A cell gives the slowdown, and the bursts over the bound. Differences of under 0.03 mean little.

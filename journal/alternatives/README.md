@@ -29,6 +29,7 @@ The other entries:
 | `policer_by_limit.cpp`, `rate_by_plateau.cpp` | None | Listings | [One law](../one-law.md) |
 | `drains-allow-for-uneven-hosts.patch`, `drains-with-less-margin.patch` | None | Listings | [The loop](../the-loop.md) |
 | `best-rate-without-bunched-acks.patch`, `short-bursts-without-blind-trips.patch` | In their first lines | Patches | [The rate alone](../the-rate-alone.md) |
+| `news-only-for-wide-rings.patch` | None | A listing | [The landing](../landing-the-law.md) |
 | `policer-limit-for-each-packet.patch` | None | A listing | [Sharing a policer](../sharing-a-policer.md) |
 | `fitted-law/` | 20deb52 | Release 0.1's `src/control` | [The small law](../small-law.md) |
 | `contest-by-loss.patch`, `contest_by_claim.cpp` | None | Listings | [The new law beside TCP](../level-beside-tcp.md) |

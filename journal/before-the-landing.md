@@ -1,12 +1,8 @@
-# Unfinished work
+# The new law before it landed
 
-## The next control law
+This is where the law stood while it was still a patch. [The landing](landing-the-law.md) says what became of these faults.
 
-The next law replaces release 0.5's law, its guard and their estimators, with the tests and the manual's page. It also holds [the hints](../hints.md) by which a job says that it computes. Apply it with `git apply --3way journal/unfinished/next-law.patch`.
-It is not the default because it fails its gate: all tests pass, no row of the scorecard is slower by over 0.03, and none has more late bursts. **On real sockets it is also worse than release 0.5 in cases that no test plays.**
-Read [the loop](../the-loop.md), [wide jobs](../wide-jobs.md), [the test for TCP](../hard-drain-test.md), [sharing a policer](../sharing-a-policer.md) and [the runs between machines](../law-between-machines.md) first.
-
-### The scorecard
+## The scorecard
 
 Run `bench/scorecard SEEDS taketurns '0.5:--program OLD' --gate`, where `OLD` is built without the patch. Seeds 1001 to 1006 are used. On the last three, the geometric mean is 1.151 against release 0.5's 1.194, and these 5 rows of 49 fail.
 None of them was traced.
@@ -21,7 +17,7 @@ None of them was traced.
 
 It gains most on `vm-caps` (1.055 against 1.301), `far-80ms` (1.043 against 1.341), `measured-ranks` (1.017 against 1.320) and `tcp-vm` (2% late against 21%).
 
-### Tests that fail
+## Tests that fail
 
 9 of the 1,774 tests that play the law fail, with their limits unchanged. The others were used in tuning, so they flatter it.
 
@@ -41,7 +37,7 @@ Some of the patch's tests are too weak. The ports of `unlike_hosts_test` allow 0
 Most tests of the contest and two of the peak were never seen to fail.
 The tests in real time, of PyTorch and with sanitizers were not run on the last commits, and nor were `bench/clusters` and the rings at true rates.
 
-### Worse than release 0.5, though no test fails
+## Worse than release 0.5, though no test fails
 
 These were measured a few commits earlier.
 
@@ -52,10 +48,10 @@ These were measured a few commits earlier.
 | Jobs that hardly pause, at 1 Gbit/s or less and a round trip of a millisecond: the known issue `self-made-noise` | A neighbour's bursts take up to five shares. | 1.1 |
 
 Beside endless CUBIC it misses its target: a call on the rig takes 400 ms against CUBIC's 242. `sharing/policer-is-flooded.sh` still fails.
-[Between real machines](../law-between-machines.md#the-law-as-it-stands) it is far better than the old law, and about level with CUBIC among its own jobs.
+[Between real machines](law-between-machines.md#the-law-as-it-stands) it is far better than the old law, and about level with CUBIC among its own jobs.
 Behind a policer it has 0.7% of its bursts late on fresh seeds, against 0.14%.
 
-### What to try next, in this order
+## What to try next, in this order
 
 The first three are one fault: **something that a starved flow measures differently still sets its bid.** Changing constants has only traded the failures, so cure these first.
 
@@ -63,14 +59,9 @@ The first three are one fault: **something that a starved flow measures differen
    Let the size's weight depend on bytes, or on the rate by a power of at most 1. The flow's peak is often twice the endpoint's best rate, and is not used for this yet.
 2. **The noise.** A fast flow sees spikes that its starved neighbour misses, and four times the level is 36 times the weight. With `--law level_in_noises=0`, 13 bad mixes had 13 late bursts for 57.
    No allowance for packets or batches cured that without costing `vm-caps` its turns. Try counting spikes only as far as stalls confirm them, or measure them from probes, which all flows send alike.
-3. **False contests on real hosts.** Count no drain during which either host was off its core. [A larger short queue](../alternatives/drains-allow-for-uneven-hosts.patch) ended them among DDP jobs, but hides a route that has grown a little.
-   [With less margin](../alternatives/drains-with-less-margin.patch) beside it, that test has 0.5% late for 11%, and its limit is 0.2%.
+3. **False contests on real hosts.** Count no drain during which either host was off its core. [A larger short queue](alternatives/drains-allow-for-uneven-hosts.patch) ended them among DDP jobs, but hides a route that has grown a little.
+   [With less margin](alternatives/drains-with-less-margin.patch) beside it, that test has 0.5% late for 11%, and its limit is 0.2%.
 4. **Trace the five rows above,** `true-tcp` first, since it fails on every seed.
 5. **Drains cost turns.** Without them, FSDP jobs lose 5 to 15 ms less in an iteration, and a lone group of 64 on 2 ms runs at 1.36 for 1.50. A lone ring also still yields to itself.
 6. **Shrink it.** `src/control` has about 4,400 lines and 240 constants, for targets of 3,000 and 50. It had 3,438 before this work, and 926 of the lines are now the guard's.
 7. **Before it lands,** play each row of the known issues again, bring the results up to date, and run it between real machines.
-
-## An invitation
-
-The same patch has a receiver invite a sender that hears no replies, which ends a needless failure behind firewalls. Under the old law that changes how jobs resume after an outage, and `independent.simulated-churn` then has one burst at 1.68 times its replay time.
-So it waits for the next law, on which that check has not been run.
