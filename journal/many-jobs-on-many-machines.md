@@ -46,8 +46,19 @@ Each cell is one run of the rings of 8, with bursts of 300 ms. The worst machine
 A trace of a lone ring of 32 showed why. A busy host's delay stays up by 5 to 14 ms for 50 ms at a time. The median weight was 0.02 where 0.4 is meant, since every rank leads the slowest, so flows aimed at a queue of 1 to 2 ms.
 The level now goes on rising for such hosts. The wider window and the gentler lead are **not adopted**: two runs are little, and the simulator's tests were not run with them. They are the next thing to try, on noisy paths only.
 
-The same build had rings of all 32 at 2.09, with 38 of 81 calls late, and they were not played again. A lone ring of 32 took 1.7 to 2.9 limits under each single change, against CUBIC's 1.3 to 1.5.
+The same build had rings of all 32 at 2.09, with 38 of 81 calls late. A lone ring of 32 took 1.7 to 2.9 limits under each single change, against CUBIC's 1.3 to 1.5.
 It took 1.36 as one row with the higher level, the wider window, no drains and no lead.
+
+## The law as it landed
+
+A third set of machines played it by turns with CUBIC, on new seeds. The worst machine had 20% to 36% of its time stolen.
+
+| Slowdown, and late calls | The law | CUBIC |
+| --- | --- | --- |
+| Rings of 8, three runs | 1.405, 1; 1.415, 0; 1.336, 0 | 1.436, 0; 1.420, 0; 1.462, 0 |
+| Rings of all 32, one run | 1.497, 2 of 124 | 1.588, 0 |
+
+So it loses 73% to 99% of what CUBIC loses, where the target is a third. A lone ring was not played again.
 
 ## Faults at peak load
 

@@ -37,6 +37,8 @@ def post_behind_a_late_rank(beside_receives):
     for _ in receives:
         dist.send(torch.ones(2), 1 - rank)
     torch.futures.wait_all(futures)
+    for receive in receives:  # The last has no future, and its sender would find this rank gone.
+        receive.wait()
     dist.destroy_process_group()
 
 
