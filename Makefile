@@ -81,7 +81,7 @@ torch-environments:
 test-torch: test-torch-newest test-torch-oldest test-torch-next
 test-torch-oldest: export TORCH_VERSION = $(OLDEST_TORCH)
 test-torch-next: export TORCH_VERSION = $(NEXT_TORCH)
-test-torch-next: TORCH_TESTS = test_elastic.py
+test-torch-next: TORCH_TESTS = test_elastic*.py
 test-torch-newest test-torch-oldest test-torch-next:
 	@tools/install-packages build test package
 	tests/system/torch/install

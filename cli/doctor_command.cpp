@@ -19,9 +19,10 @@ void run_doctor(doctor::Options options, bool as_json, const std::string& key_ad
   doctor::Measurements measurements;
   try {
     measurements = doctor::measure(options);
+  } catch (const doctor::KeyInDoubt& error) {
+    throw std::runtime_error(fmt::format("{}: {}{}", to_string(error.code()), error.what(), key_advice));
   } catch (const Error& error) {
-    throw std::runtime_error(fmt::format("{}: {}{}", to_string(error.code()), error.what(),
-                                         error.code() == ErrorCode::peer_silent ? key_advice : ""));
+    throw std::runtime_error(fmt::format("{}: {}", to_string(error.code()), error.what()));
   }
   const std::vector<doctor::Section> sections = doctor::judge(measurements);
   const std::string report = as_json ? doctor::to_json(measurements, sections) + '\n' : doctor::to_text(sections);

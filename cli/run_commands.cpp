@@ -1,7 +1,5 @@
 #include <fmt/core.h>
 
-#include <cerrno>
-
 #include "audit/audit.h"
 #include "base/diagnostics.h"
 #include "cli/commands.h"

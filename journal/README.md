@@ -36,8 +36,10 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [wide-jobs](wide-jobs.md) | Bring the floor late, keep the age of reports out of the lead, and do not take hashed paths for noise. | Stands |
 | [law-between-machines](law-between-machines.md) | Whether that law takes turns between real machines, and where the time goes. | Measured |
 | [before-the-landing](before-the-landing.md) | Keep the new law's failures and their suspected causes. | A record |
+| [attacks-on-the-law](attacks-on-the-law.md) | Let sparse timings lower the noise, take no queue for an outage, and keep the floor from a vain lead. | Stands |
 | [landing-the-law](landing-the-law.md) | Land it, mostly by taking changes back, although some rows are worse than release 0.5's. | Stands |
 | [many-jobs-on-many-machines](many-jobs-on-many-machines.md) | Whether wide rings take turns on 32 machines, also under faults, and where the time goes. | Measured |
+| [hosts-that-stall](hosts-that-stall.md) | Widen the window and soften the lead on such hosts, but keep the level. | Stands |
 | [merged-price-law](merged-price-law.md) | Use one curve for all rates, learn the buffer, and wrap the law in its guard. | Stands |
 | [one-price](one-price.md) | What each flow estimated by itself set its share, at true rates and in long bursts. | Stands |
 | [late-floor](late-floor.md) | Why the price law misses its targets, and a patch for long bursts, crowds and overload. | Partly merged |
@@ -49,17 +51,21 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [job-progress](job-progress.md) | Report the progress of a job's slowest flow in its acks, and to two ranks by turns while it loses time. | Stands |
 | [turns-for-groups](turns-for-groups.md) | Let a group state each call, and keep the bid of flows that divide one. | Stands |
 | [uneven-clusters](uneven-clusters.md) | Measure crowds on the new law, and try to close the uneven gap. | Not met |
+| [short-buffers](short-buffers.md) | Fit fast flows to short buffers, and end their false policers and contests. | Partly met |
+| [the-gate](the-gate.md) | Judge the landed law against release 0.5, row by row. | Partly met |
 | [learning-bursts](learning-bursts.md) | Learn an undeclared burst from the byte distance between long pauses. | Narrowed by training-styles |
 | [training-styles](training-styles.md) | Treat an iteration as one burst only if it has a long pause. | Stands |
 | [long-bursts](long-bursts.md) | Limit the length that lowers a burst's weight, so that long bursts take turns too. | Not yet enough |
 | [overlapped-buckets](overlapped-buckets.md) | Let buckets that are sent during computing give way. | Simplified by training-styles |
 | [hints](hints.md) | Let a job say when it computes, and judge the law on real PyTorch jobs. | Stands |
+| [patient-buckets](patient-buckets.md) | Let a bucket that can wait yield within a few round trips, and trace what real jobs still lose. | Stands |
 | [bytes-that-are-not-progress](bytes-that-are-not-progress.md) | Count only acknowledged bytes as a burst's progress. | Stands |
 | [real-rings](real-rings.md) | Allow for a real thread's passes, where a buffer holds only a few batches. | Stands |
 | [switch-class](switch-class.md) | Mark the data, and run no guard where the operator gives it a class. | Stands |
 | [level-beside-tcp](level-beside-tcp.md) | In the new law, let the level follow the queue that outlasts a drain. | Replaced by hard-drain-test |
 | [hard-drain-test](hard-drain-test.md) | Compete only once a queue has outlasted every flow's drain, and then claim a window. | Stands |
 | [false-contests](false-contests.md) | Make a draining flow really yield, and let claims end their contest together. | In use |
+| [law-on-real-sockets](law-on-real-sockets.md) | Rest below a policer, and push back where TCP locks a flow out of a fast link. | Partly met |
 | [real-machines](real-machines.md) | Ask four machines whether jobs take turns and collectives beat TCP. | Mostly they do not |
 | [late-bursts](late-bursts.md) | Let every estimate recover, and tell a cable's loss and a crowd's queue by evidence. It ends with the next steps. | Stands |
 | [false-claims](false-claims.md) | Discount signs of TCP during a flood and on a long path. No fallback to an equal share. | Stands |
@@ -193,19 +199,23 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | Page | Decision | Status |
 | --- | --- | --- |
 | [fault-search](fault-search.md) | Search seeded faults in the simulator, and demand a real cause for every failure. | Stands |
+| [size-of-the-library](size-of-the-library.md) | Search for dead and repeated code with tools. There is hardly any, so only mechanisms could go. | A record |
 | [independent-check](independent-check.md) | Check the promises on real processes, with no code shared with the other tests. | Stands |
 | [independent-check-0.4](independent-check-0.4.md) | Check changing groups, NICs, both plugins and the status from outside, with directed faults beside random ones. | Stands |
 | [independent-check-0.5](independent-check-0.5.md) | The rig found no loss, wrong answer or crash in release 0.5, under 1,735 faults. | Stands |
+| [independent-check-0.6](independent-check-0.6.md) | Check sites, plans, attempts, anchors and devices from outside, and keep a floor under heavy loss beside TCP. | Stands |
 | [ci](ci.md) | Run CI in two phases: all that bears a busy machine, and then the tests in real time. | Stands |
 | [vocabulary](vocabulary.md) | Use the field's terms in the code, each with one meaning. | Stands |
+| [short-manual](short-manual.md) | Keep what users need in the manual, and leave timers and options to the headers and `--help`. | Stands |
 | [promises](promises.md) | List what release 0.2 promised, with the labels that the bugs and reproducers cite. | A record |
-| [earlier-results](earlier-results.md) | Keep the figures of builds before release 0.4, many of which were not measured again. | A record |
+| [earlier-results](earlier-results.md) | Keep the figures of builds before release 0.6, many of which were not measured again. | A record |
 | [bugs/](bugs) | Give each bug a page: how it showed, its cause, its fix, the cost and the test. | A record |
 | [cost-of-correctness](cost-of-correctness.md) | Keep the fixes of release 0.3, although some cost speed. | Stands |
 | [finds/](finds) | Keep the testers' reports on release 0.2, with the causes as they read them. | A record |
 | [restored-tests](restored-tests.md) | Count expected failures apart, and restore the tests that 0.4 loosened. | Stands |
 | [weakened-promises](weakened-promises.md) | Restore each promise that 0.4 weakened, or list it as a known issue or a cost. | Stands |
 | [cost-of-evidence](cost-of-evidence.md) | Keep the fixes after 0.4, at their measured cost. | Stands |
+| [release-0.6](release-0.6.md) | Time the release against 0.5, cure three regressions of the law, and check upgrades and packages. | Stands |
 
 ## Earlier control laws
 

@@ -92,7 +92,7 @@ Two models with one unused side group first failed that way, since each rank's q
 ### What it costs
 
 A callback that waits for a later bucket's, and a hook that waits by a semaphore for a callback in a shared group, ran in release 0.5 after a stall of up to 30 s. They now fail at the timeout. A hook that shares a Gloo group with its callbacks
-raises. The study found that all nine such cases of the tests fail on Gloo too. In return, a wait by any means works at once if the callback has its own group, of either backend.
+raises. All nine such cases of the tests fail on Gloo too. In return, a wait by any means works at once if the callback has its own group, of either backend.
 
 `test_shipped_hooks.py` compares 16 settings of PyTorch's hooks with Gloo, bit for bit and under random delays. The quantization hooks need their gathers stacked for that, on both backends, and `batched_powerSGD_hook` fails its own assertion on both.
 

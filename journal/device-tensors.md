@@ -33,6 +33,8 @@ Hints wait for an event too, or a pass would stop counting as computing when the
 | A hook's callback on a message's future ran on a stream of PyTorch's pool, and the future that it gave DDP knew no device. DDP used gradients that were not yet averaged. | That future names the device, and the callback takes the hook's stream. |
 | A receive gave its receipt before its stream had reached it. An abort, as every change makes, then lost a message whose send had succeeded, and a hung stream met no timeout. | The receipt waits for the stream, so the usual rules for timeouts, changes and aborts hold. Waiting for such messages within each change would have left aborts and timeouts open. |
 | The thread went on copying while `exit()` unloaded PyTorch's kernels. | It stops first. |
+| A sum that was queued behind the measurement of a rate had asked for no data, so it counted as safe from a signal handler. What the handler then wrote to the tensor entered the sum on every rank. | A hold first loads every input. |
+| A handler's kernels were still in its stream when it returned, and the held result was stored before they ran. A snapshot then had the sum, and a restore overwrote it. | The end of a hold waits for the current stream. |
 
 ## Measured
 

@@ -1,6 +1,6 @@
 # Results of earlier builds
 
-These figures are from builds up to ae241b2c, before release 0.4. [The results](../docs/results.md) have the current ones.
+These figures are from builds up to ae241b2c, before release 0.4, and [the last part](#release-05) is of release 0.5. [The results](../docs/results.md) have the current ones.
 
 **Slowdown** is an iteration's time divided by its time with the network to
 itself, so 1.00 is ideal. Packet headers and the barrier account for 0.01 to 0.03 of it. The baseline `fair` is the same
@@ -618,3 +618,278 @@ The stricter replay bound is not promised. Among the shipped scenarios, only the
 | mixed-cluster | 19,279 | 4 (worst 1.60) | 153 (worst 2.45) |
 | mesh-200 | 72,525 | 185 (worst 1.96) | 67 (worst 1.85) |
 | mesh-200 with ECMP | 77,214 | 5 (worst 1.79) | 24 (worst 1.97) |
+
+## Release 0.5
+
+These figures are of release 0.5's law, on virtual machines with 32 cores of AMD EPYC. A range covers three runs.
+Only the runs between machines are of a draft of the next law, and the collectives beside their peers are of a build shortly before it.
+
+### Jobs that share a link
+
+Four rings of two ranks each send for 60 ms in every 260, over real sockets and one link with 300 µs of buffer. Nothing is scaled or configured, and each rank has four lanes.
+Cells give the slowdown from the fifth iteration on, in each of three runs of 6 s. The versions ran by turns.
+
+```sh
+bench/kernel/true_rates.py --seconds 6 --seed 801 rings:10 rings:10:fair rings:25 rings:25:fair   # and seeds 802, 803
+taketurns run scenarios/real-rings.toml --fabric kernel --ephemeral --untuned --out rings          # the same jobs, with a full report
+```
+
+| On a quiet host | 10 Gbit/s | 25 Gbit/s | Bursts over the bound |
+| --- | --- | --- | --- |
+| **Taketurns** | 1.02, 1.03, 1.02 | 1.07, 1.08, 1.08 | 0 of 488 |
+| `fair`, which can drift into turns by chance | 1.07, 1.09, 1.06 | 1.16, 1.10, 1.12 | 0 of 449 |
+| Release 0.4 | 1.02, 1.03, 1.04 | 1.07, 1.12, 1.21 | 0 of 475 |
+| Its `fair` | 1.02, 1.20, 1.31 | 1.20, 1.30, 1.26 | 0 of 425 |
+
+The next two tables are from a host that often paused the machine's cores.
+
+| On a noisy host | 10 Gbit/s | 25 Gbit/s | Bursts over the bound |
+| --- | --- | --- | --- |
+| **Taketurns** | 1.09, 1.03, 1.18 | 1.08, 1.16, 1.25 | 3 of 457 |
+| The same with `--links tbf` | 1.16, 1.11, 1.34 | | 1 of 217 |
+| `fair` | 1.20, 1.18, 1.03 | 1.15, 1.26, 1.12 | 0 of 451 |
+| The kernel's CUBIC | 1.75, 1.59, 1.81 | 2.40, 2.10, 2.06 | 76 of 294 |
+| The kernel's BBR, over the whole run | 1.94, 1.40, 1.85 | 3.61, 3.55, 2.83 | 104 of 248 |
+| Release 0.3 (4e64cbff) | 1.44, 1.54, 1.49 | 1.42, 1.37, 1.39 | 1 of 373 |
+| The first version (36c8b79), which has no lanes | 1.46, 1.47, 1.45 | | 0 of 181 |
+
+**There it beats TCP and the earlier versions, but does not clearly beat `fair`.**
+The lab calls a run untrusted if the machine's pauses are as long as the buffer, which happens on both kinds of host. The earlier versions have only `tbf` links, so compare them with the second row.
+TCP may be limited by its processor at 25 Gbit/s.
+
+These cases give the whole-run slowdown from `bench/kernel/true_rates.py --seconds 4 CASE`. The number in each name is the link's Gbit/s.
+
+| Case | | Taketurns | CUBIC | Our bursts over the bound |
+| --- | --- | --- | --- | --- |
+| `lone:10` | One ring | 1.01–1.02 | | 0 of 45 |
+| `lone:25` | One ring | 1.03–1.07 | | 1 of 43 |
+| `narrow:10` | Three rings, whose NICs are twice as fast as the link | 1.03–1.04 | 1.39–1.49 | 0 of 279 |
+| `pairs:10` | Five jobs that declare no bursts, at an MTU of 1,500 | 1.03–1.05 | 1.18–1.26 | 3 of 375 |
+| `cubic:10`, `bbr:10` | Two jobs in [a class of their own](../docs/deploying.md#a-class-for-the-data), beside TCP that never pauses | 1.08–1.09 | | 0 of 166 |
+
+### PyTorch jobs
+
+`python bench/training/real_jobs.py ddp --seed 1011` [trains four equal DDP jobs](../docs/lab/scorecard.md#real-pytorch-jobs) across one link of 1 Gbit/s. These are three alternating runs, on six cores of a virtual machine whose other cores were busy.
+**The gain is modest, and one of Gloo's runs was as fast.**
+
+| | Taketurns | Gloo with CUBIC | The best order, in a model |
+| --- | --- | --- | --- |
+| Slowdown | 1.09, 1.08, 1.09 | 1.09, 1.14, 1.16 | 1.004 |
+| Core seconds for each GB | 7.3 | 2.9 | |
+
+### Simulated clusters
+
+[The simulator](../docs/lab/simulator.md) runs the transport's own code in virtual time. These cases have true rates, and seeds that were not used in tuning.
+
+```sh
+bench/scorecard 1002 --rows suite
+bench/scorecard 1011-1014 --rows true,measured,lossy
+bench/clusters 1000-1006
+```
+
+| Case | Slowdown | Packets lost |
+| --- | --- | --- |
+| The suite's seven clusters of equal jobs, at up to 400 Gbit/s | 1.006–1.028 | At most 0.06% |
+| Rings at 100 to 400 Gbit/s | 1.015 | 0.21% |
+| Equal jobs at 100 and 200 Gbit/s, on a buffer of 200 µs | 1.070 | 0.18% |
+| The same on 80 µs | 1.100 | 0.85% |
+| Jobs of eight senders on 400 Gbit/s | 1.313 | 0.45% |
+| Seven generated, uneven clusters at 25 to 800 Gbit/s | 1.196 | 0.72% |
+| Those under `fair` | 1.220 | 0.21% |
+| Those under a central scheduler, in a fluid model | 1.096 | |
+
+`bench/scale mission --duration 7s` plays 60 rings of 50 workers at 200 Gbit/s. In one run of each policy, they levelled off at 1.10 from the 12th of 21 iterations,
+against 1.65 under `fair`. None of 1,321 bursts was over the bound, and none of 970 under `fair`.
+
+The shipped scenarios have scaled rates, and the law was tuned on them. Cells give the mean and range of three seeds, from `bench/compare cases 'NAME:s{1..3}'`.
+None of their 26,008 bursts was over the bound.
+
+| Scenario | Taketurns | `fair` | 99th percentile: Taketurns / `fair` |
+| --- | --- | --- | --- |
+| four-jobs | 1.015 (1.013–1.016) | 1.259 (1.199–1.327) | 1.03 / 1.47 |
+| rack-ecmp | 1.044 (1.043–1.045) | 1.363 (1.337–1.385) | 1.07 / 1.64 |
+| mixed-cluster | 1.173 (1.172–1.175) | 1.205 (1.201–1.206) | 1.53 / 1.67 |
+| overload | 1.942 (1.941–1.942) | 2.148 (2.017–2.222) | 2.05 / 2.50 |
+
+The first two are steady after 4 to 9 iterations. Exact equal sharing, under which jobs that start together stay together, would give both 1.69.
+
+#### Simulated TCP
+
+The simulator's CUBIC has not been compared with the kernel's again. In [the last comparison](#simulated-tcp), they agreed for one connection.
+With four on one link the simulator was kind to TCP, so `compare` understates the gain there.
+
+### Collectives
+
+[`bench/beside_mpi`](../bench/beside_mpi/README.md) times each call on four cores, and checks every answer. Cells give our time over the best peer's, in three runs. Taketurns encrypts between hosts, and no peer does.
+
+| Calls of 730 KB to 67 MB, in the geometric mean | C++ against Open MPI and UCX | PyTorch 2.13 against Gloo |
+| --- | --- | --- |
+| 2 or 4 ranks on one host | 0.87–1.08 | 0.22–0.32 |
+| 2 or 4 network namespaces | 1.9–2.2 | 0.59–1.07 |
+| 2 at 10 Gbit/s | 1.2–1.3 | 0.59–0.78 |
+| The worst call | 4.4–5.6 | 1.9–2.8 |
+| CPU time, over all of these | 1.7 | 0.74–0.83 |
+
+Smaller calls take 8 to 9 times as long as MPI's, and a third as long as Gloo's. A large sum at 1 to 5 Gbit/s takes 1.7 to 3.1 times Gloo's CPU time. [The journal](short-calls.md) says why.
+
+#### Between machines
+
+On 32 virtual machines capped at 200 Mbit/s, `bench/machines/play.py` puts each in three rings of 8, which would fill 85% of its link. Up to 36% of a machine's time was stolen.
+In three runs by turns, the rings ran at 1.41, 1.42 and 1.34, with 1 of 1,513 calls late. CUBIC's ran at 1.44, 1.42 and 1.46, with none late. So they gain little.
+Release 0.5's law ran at 1.96, with 126 of 450 late, in one run on other machines and with shorter bursts. [The journal](many-jobs-on-many-machines.md) has wider rings and faults.
+[A group of 1,024 ranks on 128 machines](wide-group.md) joined and outlived the loss of a machine, but its large sums were far from the limit.
+
+#### Long paths
+
+Four ranks make five calls at two sizes, over an emulated path of 2 Gbit/s.
+
+```sh
+bench/collective/long_path.py --sizes 4e3 4e6 --seconds 0.3 --patience 2 --peers taketurns gloo-bbr
+```
+
+| Round trip | Our time over Gloo's, in the geometric mean | In the worst call, an all-to-all | The same two in release 0.4 |
+| --- | --- | --- | --- |
+| 2 ms | 0.61–0.65 | 1.30–1.37 | 0.51–0.52, and 1.04–1.26 |
+| 10 ms | 0.58–0.59 | 1.45–1.49 | 0.43–0.44, and 0.97–0.99 |
+
+**A small call takes one and a half round trips, where it took one in release 0.4.** The extra crossing [makes its success final](../docs/internals/groups.md).
+
+#### Large groups
+
+`simulated_group` plays a group in virtual time, checks every answer, and gives each call's time over its limit. That is one one-way delay plus the time of the bytes that the busiest NIC must carry.
+
+```sh
+build/bench/groups/simulated_group --ranks 256 --calls all_reduce all_gather reduce_scatter --sizes 4e6 --repeats 1
+```
+
+| 256 ranks on 32 hosts | Later calls | First call |
+| --- | --- | --- |
+| All-reduce, all-gather and reduce-scatter of 4 MB | 1.33, 1.36, 1.44 | 1.34, 1.37, 1.43 |
+| All-to-all of 4 MB, with `--buffer 0.5` | 1.15 | 1.30 |
+| Broadcast of 250 KB | 5.4 | 11.0 |
+
+### The NCCL plugin
+
+`bench/nccl/compare.py build speed` calls the plugin as NCCL's proxy thread does, with no GPU. Two namespaces send both ways at once over a veth pair, from memory that is in no cache.
+Unless a row says otherwise, each has one rank on 6 cores, the MTU is 9,000, and two channels carry slices of 1 MiB. Cells give Gbit/s each way. TLS is OpenSSL 3.0's AES-128-GCM.
+
+| Case | The plugin | TCP, a thread for each rank | TCP, a thread for each core | TLS, a thread for each core |
+| --- | --- | --- | --- | --- |
+| 6 cores | 28–34 | 9–15 | 32–35 | 18–19 |
+| 8 ranks on 16 cores | 54–59 | 42–48 | 59–65 | 43–44 |
+| An MTU of 4,096 | 32–34 | 14 | 33–40 | 19–20 |
+| An MTU of 1,500 | 22–27 | 11–14 | 37–42 | 17–24 |
+| Slices of 128 KiB | 30–33 | 8–12 | 33–37 | 18–24 |
+| Slices of 4 KiB | 2.4–2.8 | 2.9–3.3 | 11–14 | 4.4–5.1 |
+
+Exchanging 4 KB takes 43 to 53 µs. It takes 14 to 17 over TCP, whose sends do not wait for the receiver.
+`bench/nccl/on_gpu.py` checks the plugin under real NCCL, and [the journal](nccl-speed.md#on-a-gpu) has the runs of an earlier release on one H200.
+
+### Two traffic classes
+
+`bench/traffic_classes/run.py build four` runs [the two-class plugin](../docs/rdma.md) over kernel TCP, with no GPU and no RDMA. Four equal jobs on 1 Gbit/s take 0.1% to 0.5% longer than alone.
+In one class they take 22% to 24% longer.
+
+`TAKETURNS_FIRST_SEED=7001 build/tests/sim/traffic_classes/traffic_classes_test` plays its policy on ideal links.
+
+| Jobs | Slowdown in two classes | In one | The worst burst, over its equal-share time |
+| --- | --- | --- | --- |
+| Eight equal | 1.01 | 1.32 | 0.99 |
+| Three with eight buckets each | 1.09 | 1.31 | 1.00 |
+| A mesh of 16 on 8 links | 1.13 | 1.32 | 1.07 |
+| Generated mixes with unrelated periods | 1.56 | 1.58 | 1.24 |
+| 64 flows beside one that never gives way | 1.33 | 1.32 | 1.37 |
+
+### Data path
+
+These ran over loopback. Taketurns always encrypts, and plain TCP does not.
+
+```sh
+build/bench/datapath/datapath_bench --mtu 1500,9000 --size 640MB --rounds 3 --threads 3 throughput
+build/bench/datapath/datapath_bench --mtu 1500 --rounds 3 latency
+build/bench/shards/shards_bench --cores 9 --shards 0 --size 300MB --rounds 3   # and --cores 16 --ranks 8 --size 60MB
+PYTHONPATH=build/python bench/interfaces/streaming.py 5000 110000 5000000
+bench/interfaces/transfer.py --folder /dev/shm --sizes 3e3 1e9
+```
+
+| One stream of 640 MB | Gbit/s at MTU 9,000 | CPU s/GB, both ends | Gbit/s at MTU 1,500 |
+| --- | --- | --- | --- |
+| TCP | 22–52 | 0.3–0.6 | 21–44 |
+| TCP with TLS | 7–9 | 1.5–2.0 | 8–10 |
+| Taketurns on one [lane](../docs/internals/data-path.md#lanes) | 15–23 | 0.7–1.1 | 14–18 |
+| On three lanes | 37–44 | 1.1–1.3 | 35–40 |
+| The same, durable | 33–39 | 1.2–1.4 | 28–33 |
+
+Bare UDP has no protocol, so with the cipher it shows this machine's limit.
+
+| Gbit/s each way at once | TCP, a flow for each core | Bare UDP | Bare UDP and the cipher | Taketurns |
+| --- | --- | --- | --- | --- |
+| One rank on 9 cores | 53–66 | 50–57 | 46–53 | 39–42 |
+| Eight ranks on 16 cores | 76–77 | 75–81 | 64–67 | 58–59 |
+
+In a round trip, Taketurns [polls](../docs/internals/data-path.md#polling) and TCP sleeps.
+
+| Round trip of 64 bytes, µs | Median | 99th percentile |
+| --- | --- | --- |
+| TCP | 77–90 | 127–135 |
+| Taketurns, event-driven | 17 | 43–54 |
+| Taketurns, blocking calls | 19–30 | 138–189 |
+
+A Python loop that receives and commits each message is slower than TCP, except with large messages.
+
+| µs for each message | 5 KB | 110 KB | 5 MB |
+| --- | --- | --- | --- |
+| TCP | 7–9 | 23–27 | 690–1,620 |
+| Blocking calls | 16–26 | 68–90 | 1,080–1,180 |
+| asyncio | 49–64 | 97–104 | 1,700–2,070 |
+
+`send` and `recv` carry 1 GB on tmpfs at 11.0 to 11.3 Gbit/s, from their start to their exit. A local `dd` copies it at 13. A file of 3 KB takes 0.03 s.
+
+### Several NICs
+
+`bench/collective/several_nics.py LAYOUT` sends one stream between two namespaces, whose NICs are shaped by `tbf` and state no rate. Headers limit the payload to 0.95 of the NICs' sum.
+The pause is the longest after the first NIC begins to drop all that it sends.
+
+| Layout, in Mbit/s | Payload, as a part of the sum | Pause, ms |
+| --- | --- | --- |
+| `500+500+500+500` | 0.95 | 5–7 |
+| `1000+250` | 0.89–0.91 | 21–77 |
+| `1000+250>250+1000` | 0.86–0.89 | 17–56 |
+| `2000+100` | 0.89–0.90 | 43–55 |
+
+### Delivery under faults
+
+`build/tests/sim/faults/fault_search --seed 95000000 --count 200000` plays the transport in virtual time, with real payloads and the real cipher, through random crashes, disk faults, path faults and clock jumps.
+None of those seeds lost, repeated or damaged a message. In two, a stream failed with `peer_silent` for no cause that the checker allows.
+
+`tests/system/independent/run` judges real processes under faults, only by what they sent and received. [The journal](independent-check-0.5.md) lists the runs of the larger rig on this release, and what they found.
+
+### Where there is no gain
+
+| Case | What is known |
+| --- | --- |
+| Uneven clusters | mixed-cluster and the generated clusters above gain only 2% to 3% over `fair`. |
+| Hosts that cannot keep up | Four rings at 40 Gbit/s on the 32 cores (`rings:40`) run at 1.33 to 1.51. |
+| Long bursts beside a job that never pauses | In the simulator, the two [run at 1.71](late-bursts.md) on average, against 1.60 under `fair`. |
+| An overloaded link | On overload, no policy can beat 1.85 plus headers. |
+| Traffic that overlaps computation | In `training_bench`, which is simulated, sharing adds 68 ms to an iteration of FSDP with prefetching, against 57 under `fair`. It adds 88 ms to a pipeline's under both. |
+
+### Misses
+
+Besides the few in the tables above, bursts were over [the bound](../docs/how-it-works.md#the-bound) in these cases. [The known issues](../docs/known-issues.md#late-bursts) list further ones.
+
+| Case | Kind | Bursts over the bound |
+| --- | --- | --- |
+| Beside CUBIC at 10 Gbit/s, with no class (`cubic-fifo:10`) | Real | 19 of 24 in two runs, at slowdowns of 1.83 and 2.50. The third gave no figure. |
+| The same beside BBR (`bbr-fifo:10`) | Real | 19 of 52, at 1.58 to 1.82 |
+| Four rings at 40 Gbit/s | Real | 6 of 120 |
+| Bursts of 120 ms beside two jobs whose bursts take 1.6 s | Real | 0.6% to 4.3%, on a busy machine |
+| The generated clusters | Simulated | 83 of 2,651, against 21 under `fair` |
+| Beside CUBIC at 25 Gbit/s, with no class ([the scorecard's](../docs/lab/scorecard.md) `true-tcp`) | Simulated | 4% to 6% |
+| Beside TCP at scaled rates (`tcp-1ms`, `tcp-4ms`, `tcp-16ms`) | Simulated | 0.1%, 0.2%, 2.0% in 16 cases each |
+| A lossy cable (`lossy-cable`) | Simulated | 0.2% in 16 cases |
+| Hosts that are short of CPU (`busy-hosts`) | Simulated | None in 16 cases, and up to 0.6% in others |
+| An overloaded link (`overloaded`) | Simulated | 0.1% to 0.2% in sets of 16 cases |
+| Small, heavily overloaded chains of links | Simulated | 2% to 3% in sets of 48 to 128 cases |
+| Jobs that vary their bursts' sizes, on a buffer of 0.5 to 2 ms | Simulated | 1.6% if they declare the sizes and 3.1% if not, in 64 cases each |
+| A route that grows by 0.2 to 3 ms, beside a busy neighbour | Simulated | 0.5% in 200 cases |

@@ -6,7 +6,7 @@ The backend knows both facts, so it now states them. [Overlapped buckets](overla
 
 The hints came with [the new law](landing-the-law.md). Under release 0.5's law they did not pass their own tests, as the last section says.
 
-All real runs here are of [the benchmark](../docs/lab/real-jobs.md), on six cores of a virtual machine whose other 26 cores were busy with simulations. The law changed under these
+All real runs here are of [the benchmark](../docs/lab/scorecard.md#real-pytorch-jobs), on six cores of a virtual machine whose other 26 cores were busy with simulations. The law changed under these
 trials, so only figures within one table compare. Tuning runs lasted 8 to 10 s, in which the first steps weigh more than in the usual 12 s.
 
 ## The design
@@ -87,7 +87,7 @@ Figures in brackets are from an earlier study on the same kind of machine, and `
 | `unlike-ddp` | 1.141, 1.140, 1.135 | (1.16) | (1.16) | 1.15 | 1.09 |
 | CPU time in `ddp`, over CUBIC's | 2.0 | 2.5 | 1 | | 2 |
 
-CUBIC took 3 core seconds for each GB here, where the study had 2.2, so the last row flatters. Single runs of earlier builds gave 1.02 for `ddp-long`, 1.02 for `ddp-5g`, 1.04 for `ddp-10g` and 1.03 for `fsdp`.
+CUBIC took 3 core seconds for each GB here, where an earlier measurement had 2.2, so the last row flatters. Single runs of earlier builds gave 1.02 for `ddp-long`, 1.02 for `ddp-5g`, 1.04 for `ddp-10g` and 1.03 for `fsdp`.
 `ddp-4ranks`, `diloco`, `hook`, `unlike` and `fsdp-blocking` were not run, and nor was the older benchmark's `like`.
 
 ![Four DDP jobs go on overlapping under Gloo, and fall into turns under the next law](real-turns.svg)

@@ -19,7 +19,7 @@ Single packets measured the machine: about 18 us a packet, since tbf sets a time
 it through every hop. With batches all four are level alone, which is the precondition for comparing them. Both sides
 get the same unit. The losing design is the same code with `kBatchesPerBuffer` very large and every interface limited.
 
-I had expected to need RPS, as the study did, to move forwarding off the sender's core. A user namespace may not set it.
+I had expected to need RPS, as a prototype did, to move forwarding off the sender's core. A user namespace may not set it.
 With batches, and a tbf on the NIC too, it was not needed.
 
 ## Was TCP treated fairly?

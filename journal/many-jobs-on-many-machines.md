@@ -81,3 +81,51 @@ One job has eight ranks on each of the 32 machines, on four cores. The limit is 
 
 There is no long tail, and nothing is on disk. The processors are nearly idle, so the ranks wait: for the flow of the noisiest host, which takes its delay for a queue. In the lone ring's trace, the three flows with the largest backlogs had medians of 147 to 182 Mbit/s, and a tenth of their samples were below 37 to 88.
 Sums of 256 ranks take 1.40 and 1.27 times the TCP ring's time. The run of 1,024 ranks on 128 machines waits until these 32 pass.
+
+## A third question: do a wider window and a gentler lead give the turns?
+
+They do not. [Their page](hosts-that-stall.md) has the runs.
+
+## The last question: what does the release do?
+
+Its last fixes changed the law again, so six machines repeat [the first study](law-between-machines.md), and 32 others the rings and their faults. The contenders run by turns, on new seeds.
+
+[The results](../docs/results.md#between-machines) have its table. These machines were the noisiest yet: the median one had up to 20% of its time stolen, and the worst up to 53%. Every sum was right.
+
+| Target | Measured | |
+| --- | --- | --- |
+| Six machines: 1.03 in each run, and no late call | 1.21, 1.23, 1.10, with 3 late. That is 28% to 61% of what CUBIC loses. `fair` loses as much as CUBIC, so the weights do it. | Missed |
+| A lone call there: 1.05 of TCP's | 1.02, 1.26, 1.11 | Missed |
+| Beside endless CUBIC: 1.1 of its iteration, and no late call | 1.65 to 1.81, and all late | Missed |
+| 32 machines: a third of TCP's loss, and no late call | 94% to 131% of it, and 1.8% late | Missed |
+| Bystanders of faults keep the bound | Four of the six late calls were of jobs on the frozen or cut machine. One was a relaunched job's first, and one came 13 s after the kill. | Missed by two calls |
+| Settled again within 20 iterations | They never settled: spans of 5 s ran at 1.34 to 1.77. | Missed |
+
+So the run of many jobs on 128 machines was not made. Nor does one machine reproduce the loss on 32, since the rig's stolen hosts keep their link's rate.
+
+**Where the time goes,** in the three runs of each. The limit is a host's bytes at its cap: 120 ms on six machines, and 300 ms on 32. Times are medians in limits.
+
+| | Six | CUBIC | Rings of 8 on 32 | CUBIC |
+| --- | --- | --- | --- | --- |
+| Half of the ranks have finished | 1.31 to 1.75 | 2.35 to 2.72 | 2.47 to 3.11 | 2.42 to 2.76 |
+| 90% | 1.36 to 1.79 | 2.49 to 2.87 | 2.49 to 3.14 | 2.57 to 2.91 |
+| The last | 1.38 to 1.81 | 2.57 to 3.01 | 2.52 to 3.17 | 2.65 to 3.00 |
+| The first call | 3.6 to 10.8 | 3.5 to 3.9 | 3.6 to 6.4 | 3.1 to 4.2 |
+| The slowest 1% of iterations, as a slowdown | 1.23 to 1.65 | 1.63 to 1.77 | 1.90 to 2.11 | 1.75 to 1.76 |
+| Cores in use, of 4 | 0.26 | 0.10 | 0.22 | 0.08 |
+
+There is no long tail, and the processors are idle. On 32 machines a call takes nearly three limits because three rings still share each link. [Hosts that stall](hosts-that-stall.md) says what stands in the way.
+
+### Beside TCP
+
+This is worse than release 0.5 in the mean, although that had a first call of 75 limits. A trace shows why. TCP's bunches read as noise, so the level is 14 ms, and its queue of 30 ms looks like a usual one. The flows hardly ever compete.
+They open at 15 Mbit/s with a low weight, and never measure a peak above about 60, for an equal share of 67. And each of the ring's ten steps waits in that queue.
+
+| [Attempt](alternatives/least-weight-beside-tcp.patch), one run each | Slowdown |
+| --- | --- |
+| None | 3.31 |
+| A pace of up to 2.5 times the peak, for 1.3 | 3.19 |
+| 2.3 times, and a least weight of 0.5 | 3.00 |
+| 3.3 times, and a least weight of 2 | 2.37 |
+
+All calls stayed late. The last would end the turns unless it held only beside TCP. A whole burst without a short queue might show that: it was common there, and hardly came among our own jobs. That was not built.

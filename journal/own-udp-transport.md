@@ -11,7 +11,7 @@ fourth: a stream that outlives its connection, and an acknowledgement that means
 | option | for | against |
 | --- | --- | --- |
 | Kernel TCP with a congestion module, as MLTCP does | Fast, well tested | A module or BPF program needs root on every training host. Scaling Reno's increase realises a 4:1 weight as 1.15:1 within a burst (prototype study). No one-way delay at this resolution. Sealing needs TLS on top, and durable streams a second protocol on top of that |
-| Kernel TCP, paced from user space with `SO_MAX_PACING_RATE` | No root | The kernel's controller still fills the buffer underneath, and `TCP_INFO` gives a smoothed round trip only. In the study, using the round trip instead of the one-way delay took four jobs from 263 to 308 ms an iteration once the way back was busy, and in a ring it always is |
+| Kernel TCP, paced from user space with `SO_MAX_PACING_RATE` | No root | The kernel's controller still fills the buffer underneath, and `TCP_INFO` gives a smoothed round trip only. In a prototype, using the round trip instead of the one-way delay took four jobs from 263 to 308 ms an iteration once the way back was busy, and in a ring it always is |
 | A QUIC library (ngtcp2 and msquic were the candidates) | Handshake, loss recovery and streams exist | Standard QUIC acks carry no arrival times. Streams die with the connection. We would replace the controller, the pacer and the ack format, wrap the streams, and keep TLS 1.3 certificates or PSK plumbing for a job that already shares a key. OpenSSL 3.0 seals a 1,400-byte packet in 972 ns against intel-ipsec-mb's 156. Skipping payload in a simulator of 3,000 workers would need hooks that these libraries do not have |
 | Our own, over UDP | Exactly the signal and the semantics needed; one core under sockets and simulator; no root | Loss recovery, handshake and reassembly are ours to get right |
 

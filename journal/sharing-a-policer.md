@@ -49,7 +49,7 @@ Capping the loss that a flow bears at 8% saved a quarter of the loss, and made t
 
 **What remains.** The row is faster than under release 0.5, with about as many late bursts, but loses 15% of its packets against 9%. A flow can still be locked out: in one of three sets of 12 seeds, a burst of two restless jobs took over 10 equal shares.
 
-**On real sockets it is worse than release 0.5.** `sharing/policer-is-flooded.sh` sends 150 MB through a policer of 200 Mbit/s with a bucket of 1 MB. These runs were on a busy machine.
+**On real sockets it was worse than release 0.5,** until [flows began to rest](law-on-real-sockets.md#tcp-behind-a-policer). `sharing/policer-is-flooded.sh` sends 150 MB through a policer of 200 Mbit/s with a bucket of 1 MB. These runs were on a busy machine.
 
 | Law | Runs | Sent alone, MB | CUBIC beside it, Mbit/s |
 | --- | --- | --- | --- |

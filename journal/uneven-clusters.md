@@ -1,6 +1,7 @@
 # Crowds and uneven clusters on the new law
 
 **The question.** Does the new law close the gap between `fair` and the central order at true rates, with nothing stated? For equal jobs of many senders it does. For uneven clusters it does not, and from 400 Gbit/s on it is worse than release 0.5.
+[Short buffers](short-buffers.md) has what was done about that, and [the gate](the-gate.md#the-released-law-on-seeds-that-no-tuning-used) has later figures.
 
 Unless a row says otherwise, figures are simulated whole-run slowdowns, from shortly before the law's last fixes. A cell adds the loss and the bursts over the bound. The rings of 12, 24 and 50 have a tenth of the mission's times. The whole mission was not played.
 

@@ -33,3 +33,36 @@ Turn-taking is not the cause, since `fair` is as slow. The calls speed up as the
 | cut off, with rank 0 on it | 5.0 s | 2.0 s |
 
 The moment of each fault within its sum is not known, so going on took roughly 2 to 3 s beyond `silence`, against an aim of 2. The frozen ranks got `excluded` when they woke, and those that were cut off got `no_quorum`.
+
+## The same question for the new plans and law
+
+Do sums of 4 and 25 MB now take at most 1.3 times a TCP ring's time, and the first call twice? The simulator says so for 64 hosts, and 32 machines gave 1.27 to 1.40. What grows with the group shows only at its full size, so 128 machines of two cores play `bench/machines`' crowds, by turns with CUBIC.
+
+### The answer: 4 MB is level with TCP, and 25 MB takes twice as long
+
+Each machine had 8 ranks and a cap of 200 Mbit/s. The median one had 6% to 8% of its time stolen, and the worst 31% to 44%. The build had [the wider window](hosts-that-stall.md), but not the release's other last fixes.
+Every sum was right. TCP's ring only moves the bytes. **The limit** is the time of a host's bytes at its cap. Times are in seconds, from one run of each, and from a second of our 25 MB.
+
+| | 4 MB | CUBIC | 25 MB | CUBIC |
+| --- | --- | --- | --- | --- |
+| The limit | 0.32 | 0.32 | 1.98 | 1.98 |
+| Half of the ranks have finished, in the median call | 2.25 | 2.25 | 7.73, 7.86 | 3.45 |
+| 90% | 2.26 | 2.37 | 7.75, 7.89 | 3.79 |
+| The last | 2.32 | 2.43 | 7.87, 7.98 | 3.88 |
+| The longest call | 3.59 | 3.89 | 8.44, 8.11 | 4.27 |
+| The first call | 3.00 | 1.87 | 7.38, 7.08 | 4.27 |
+| Cores in use, of 2 | 0.29 | 0.15 | 0.51 | 0.31 |
+
+So later sums take 0.95 and 2.0 times the ring's time, for a target of 1.3, and first ones 1.6 and 1.7 times, for 2. They took 2 to 8 times. Both are far from the limit, since a hop through such hosts takes about 9 ms.
+
+There is no long tail, and nothing is on disk. A trace of 25 MB sampled each host's flows every 25 ms.
+
+| Part of a call | |
+| --- | --- |
+| Nothing or under 300 KB to send: waiting for the host before it | 80% |
+| Sending a backlog, behind less queue than the law allows | 15% |
+| A backlog, but no ack for over 50 ms | 3% |
+| Slowed by the law | 2% |
+
+The backlog gathers at a few hosts, up to 12 MB at one, which then passes on only about 80 Mbit/s. I first blamed the law's low weights. But `fair` took as long (7.0 to 7.8 s), and [a least weight of 0.3](alternatives/least-weight-on-noisy-hosts.patch) gained only a sixth, in one run.
+**What stands in the way** is probably the plan. Its rings of dozens of hosts have two levels, and each waits for its slowest host in turn, while TCP's single ring forwards each byte as it comes. That was not shown.

@@ -14,14 +14,12 @@ from __future__ import annotations
 import argparse
 import contextlib
 import ctypes
-import fcntl
 import itertools
 import math
 import multiprocessing
 import os
 import signal
 import statistics
-import struct
 import subprocess
 import sys
 import tempfile
@@ -36,36 +34,25 @@ import namespaces
 import torch
 import torch.distributed as dist
 from beside_gloo import calls_for
+from namespaces import NEW_NETWORK, libc
 
 CALLS = ("all_reduce", "all_gather", "reduce_scatter", "all_to_all", "broadcast")
 PEERS = ("taketurns", "gloo-bbr", "gloo-cubic")
 WARM_UP = 2
 NIC_OVER_CROSSING = 10
-NEW_NETWORK, NEW_USERS = 0x4000_0000, 0x1000_0000
-libc = ctypes.CDLL(None, use_errno=True)
+NEW_USERS = 0x1000_0000
 
 Cell = tuple[str, int]
 
 
 def make_host(host: int, congestion: str, options: argparse.Namespace) -> tuple[int, int]:
-    """Moves this process to a new namespace, and returns descriptors for that and for its cable."""
-    if libc.unshare(NEW_NETWORK) != 0:
-        raise OSError(ctypes.get_errno(), "cannot make a network namespace")
-    set_interface, tun_with_header, set_offload, checksums_tso_and_uso = 0x400454CA, 0x5001, 0x400454D0, 0x63
-    cable = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-    fcntl.ioctl(cable, set_interface, struct.pack("16sH22x", b"eth0", tun_with_header))
-    fcntl.ioctl(cable, set_offload, checksums_tso_and_uso)
+    descriptors = namespaces.become_cabled_host(host, options.mtu)
     gbits = options.gbits * (NIC_OVER_CROSSING if options.sites else 1)
-    namespaces.shell(f"""ip link set lo up; ip link set eth0 up mtu {options.mtu} txqueuelen 10000
-        ip address add 10.0.0.{host + 1}/24 dev eth0
-        ip route replace 10.0.0.0/24 dev eth0 congctl {congestion}
-        tc qdisc add dev eth0 root tbf rate {gbits}gbit burst 80kb latency 20ms
-        echo 4096 16384 33554432 > /proc/sys/net/ipv4/tcp_wmem
-        echo 4096 131072 33554432 > /proc/sys/net/ipv4/tcp_rmem
-        echo 0 > /proc/sys/net/ipv4/tcp_slow_start_after_idle""")
+    namespaces.shell(f"""ip route replace 10.0.0.0/24 dev eth0 congctl {congestion}
+        tc qdisc add dev eth0 root tbf rate {gbits}gbit burst 80kb latency 20ms""")
     if congestion != "bbr":  # A socket that began under BBR would stay paced.
         namespaces.shell("echo reno > /proc/sys/net/ipv4/tcp_congestion_control")
-    return os.open("/proc/self/ns/net", os.O_RDONLY), cable
+    return descriptors
 
 
 @contextlib.contextmanager

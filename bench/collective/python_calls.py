@@ -1,9 +1,7 @@
 """Times small calls of the Python interface, as real_group does for C++ and beside_gloo.py for PyTorch."""
 
 import argparse
-import multiprocessing
 import os
-import sys
 import time
 from collections.abc import Callable
 
@@ -52,13 +50,7 @@ def main() -> None:
     options = parser.parse_args()
     namespaces.become_switch()
     namespaces.shell("ip link set lo up")
-    key, context = taketurns.Key.generate(), multiprocessing.get_context("fork")
-    ranks = [context.Process(target=run_rank, args=(rank, key, options)) for rank in range(options.ranks)]
-    for process in ranks:
-        process.start()
-    for process in ranks:
-        process.join()
-    sys.exit(any(process.exitcode for process in ranks))
+    namespaces.run_ranks_and_exit("fork", options.ranks, run_rank, taketurns.Key.generate(), options)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,6 @@ A cell gives the median call and, in brackets, the best and the worst.
 """
 
 import argparse
-import multiprocessing
 import os
 import statistics
 import sys
@@ -62,13 +61,7 @@ def main() -> None:
     namespaces.become_switch()
     os.environ |= {"TAKETURNS_INTERFACE": "eth0", "TAKETURNS_NIC_RATE": f"{options.mbit}Mbit/s"}
     with tempfile.TemporaryDirectory() as folder:
-        start = multiprocessing.get_context("spawn").Process
-        ranks = [start(target=run_rank, args=(rank, f"{folder}/store", options)) for rank in range(options.ranks)]
-        for process in ranks:
-            process.start()
-        for process in ranks:
-            process.join()
-    sys.exit(any(process.exitcode for process in ranks))
+        namespaces.run_ranks_and_exit("spawn", options.ranks, run_rank, f"{folder}/store", options)
 
 
 if __name__ == "__main__":

@@ -73,7 +73,8 @@ def describe(out: Path) -> str:
         raise SystemExit(f"the record has faults: {figures['record_faults']}")
     kinds: dict[str, list[float]] = {}
     for name, slowdown in figures["whole_run_job_slowdowns"].items():
-        kinds.setdefault(name.rstrip("0123456789"), []).append(slowdown)
+        # A job that has ended too few bursts has no figure.
+        kinds.setdefault(name.rstrip("0123456789"), []).append(slowdown or float("inf"))
     slowdowns = " ".join(f"{kind} {mean(values):.3f}" for kind, values in kinds.items())
     shares = [float(row["over_equal_share"]) for row in read_rows(out / "bounds.csv") if "tcp" not in row["job"]]
     over = sum(share > 1.5 for share in shares)

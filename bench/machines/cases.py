@@ -22,6 +22,7 @@ class Job:
     start: float
     end: float = math.inf  # All ranks are killed then,
     first_dies: float | None = None  # and rank 0 at this time.
+    foreign: str = ""  # The TCP of a job that is only other traffic, whatever the run's transport.
 
     def limit(self, rate: float) -> float:
         """A call's least time, if each host sends `rate` bytes a second."""
@@ -69,6 +70,12 @@ class Cluster:
                 jobs.append(self.job(ring, LOAD * part * period, period))
         return Case(jobs, PERIODS * self.period)
 
+    def beside_tcp(self) -> Case:
+        """Two jobs with bursts of half the length, and a ring on CUBIC that never pauses."""
+        hosts = list(range(self.hosts))
+        jobs = [self.job(hosts, self.burst / 2, self.period - self.burst / 2) for _ in range(2)]
+        return Case([*jobs, replace(self.job(hosts, self.period, self.period), foreign="cubic")], PERIODS * self.period)
+
     def faults(self) -> Case:
         """A rank dies, a host freezes, and half of the jobs start again together.
 
@@ -95,6 +102,7 @@ CASES: dict[str, Callable[[Cluster], Case]] = {
     "equal-all": lambda cluster: cluster.equal(cluster.hosts),
     "equal-8": lambda cluster: cluster.equal(8),
     "uneven": Cluster.uneven,
+    "beside-tcp": Cluster.beside_tcp,
     "faults": Cluster.faults,
     "crowd-4MB": lambda cluster: cluster.crowd(4_000_000),
     "crowd-25MB": lambda cluster: cluster.crowd(25_000_000),

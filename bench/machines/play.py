@@ -80,8 +80,8 @@ def play(options: argparse.Namespace, addresses: list[str], number: int, start: 
     for index, job in enumerate(case.jobs):
         members = members_of(job, addresses, FIRST_PORT + number % 64 * PORTS_OF_A_RUN + index * PORTS_OF_A_JOB)
         for place in (place for place, host in enumerate(job.hosts) if host == options.index):
-            command = [options.job, "--transport", transport, "--rank", place, "--bytes", job.size, "--compute"]
-            command += [job.compute, "--iterations", 10**6, "--start", start + job.start, "--seed", index]
+            command = [options.job, "--transport", job.foreign or transport, "--rank", place, "--bytes", job.size]
+            command += ["--compute", job.compute, "--iterations", 10**6, "--start", start + job.start, "--seed", index]
             output = options.out / f"{options.index}-{index}-{place}.txt"
             rank = Rank(index, place, [*map(str, command), "--members", *members], variables, output)
             ranks.append(rank)

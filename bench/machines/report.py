@@ -52,6 +52,7 @@ def describe(records: list[Record], options: argparse.Namespace) -> str:
     calls = [
         call
         for index, job in enumerate(case.jobs)
+        if not job.foreign
         for call in calls_of(index, job, [rank["calls"] for rank in ranks if rank["job"] == index], rate)
     ]
     errors = sorted({error for rank in ranks for error in rank["errors"] if "is wrong" in error or not calls})

@@ -10,6 +10,7 @@ import signal
 import socket
 import struct
 import subprocess
+import sys
 import tempfile
 import time
 from dataclasses import dataclass
@@ -18,11 +19,12 @@ from typing import Any
 
 from paths import NoisyPath
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "collective"))
+from namespaces import NEW_NETWORK, become_cabled_host, libc  # noqa: E402
+
 TRACES = Path(__file__).resolve().parent / "traces"
-NEW_NETWORK = 0x4000_0000
 MEAN_ABSENCE = 0.003
 TCP_BURSTS = 10  # The job beside the others sends this many of their bursts in each call.
-libc = ctypes.CDLL(None, use_errno=True)
 
 Process = subprocess.Popen[str]
 Call = tuple[float, float]  # when it began and ended, in seconds from the start
@@ -60,25 +62,14 @@ class Record:
 
 def make_host(host: int, path: NoisyPath) -> tuple[int, int]:
     """Moves this process to a new namespace, and returns descriptors for that and for its cable."""
-    if libc.unshare(NEW_NETWORK) != 0:
-        raise OSError(ctypes.get_errno(), "cannot make a network namespace")
-    set_interface, tun_with_header, set_offload, checksums_tso_and_uso = 0x400454CA, 0x5001, 0x400454D0, 0x63
-    cable = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-    fcntl.ioctl(cable, set_interface, struct.pack("16sH22x", b"eth0", tun_with_header))
-    fcntl.ioctl(cable, set_offload, checksums_tso_and_uso)
+    descriptors = become_cabled_host(host, path.mtu)
     ethtool, set_link, speed = 0x8946, 2, path.stated_mbit or 0xFFFF_FFFF
     link = ctypes.create_string_buffer(struct.pack("IIIHB13xH14x", set_link, 0, 0, speed & 0xFFFF, 1, speed >> 16))
     with socket.socket() as any_socket:
         fcntl.ioctl(any_socket, ethtool, struct.pack("16sP16x", b"eth0", ctypes.addressof(link)))
-    commands = f"""link set lo up
-        link set eth0 up mtu {path.mtu} txqueuelen 10000
-        address add 10.0.0.{host + 1}/24 dev eth0"""
-    subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
-    # These are this namespace's own. A socket that began under BBR would stay paced, so the default is Reno.
-    tcp = {"wmem": "4096 16384 33554432", "rmem": "4096 131072 33554432", "slow_start_after_idle": "0"}
-    for name, value in (tcp | {"congestion_control": "reno"}).items():
-        Path(f"/proc/sys/net/ipv4/tcp_{name}").write_text(value)
-    return os.open("/proc/self/ns/net", os.O_RDONLY), cable
+    # This is the namespace's own. A socket that began under BBR would stay paced.
+    Path("/proc/sys/net/ipv4/tcp_congestion_control").write_text("reno")
+    return descriptors
 
 
 def words(**options: Any) -> list[str]:

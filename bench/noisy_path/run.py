@@ -2,7 +2,9 @@
 """Times lone and sharing jobs over noisy and long paths, on real sockets, beside `fair` and the kernel's TCP.
 
 Run it as root on four idle cores, after building the target `noisy_path`. A cell gives the mean call and the longest,
-in ms. It exits with 1 if a row misses a target. See docs/lab/scorecard.md.
+in ms. A star says that the emulator ran late. It exits with 1 if a row misses a target. `tcp` allows 1.1 times the
+faster TCP's call plus a round trip, or 1.5 times that of a TCP on the same link. `turns` allows 1.25 times the lone
+call, and `bound` 1.5 equal-share times plus the buffer and two round trips.
 """
 
 import argparse

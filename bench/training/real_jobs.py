@@ -2,7 +2,12 @@
 
 It needs root, iproute2, four cores or more, and a Python with PyTorch and the taketurns wheel. With more cores, it
 plays several cases at once. It leaves nothing behind, and exits with 2 if a job fails, hangs or ends with wrong
-weights. docs/lab/real-jobs.md explains the table.
+weights.
+
+A slowdown is the mean step from the fifth on, over the step alone, when each job has a link of its own. The load is
+what the jobs would ask of the link at that speed. The best order and equal shares are slowdowns in a fluid model. CPU
+seconds leave out the jobs' own work, and are unreliable in `cpu` and `hsdp`. Distrust a run whose `stolen` in the JSON
+exceeds 0.02.
 """
 
 import argparse
@@ -126,6 +131,8 @@ def main() -> None:
         parser.error(f"there is no case {', '.join(sorted(unknown))}")
     if os.getuid() != 0:
         parser.error("it needs root")
+    if options.trace:
+        options.trace.mkdir(parents=True, exist_ok=True)
     subprocess.run([sys.executable, "-B", "-m", "taketurns_torch"], check=True, stdout=subprocess.DEVNULL)
     cores = sorted(os.sched_getaffinity(0))
     places: queue.Queue[list[int]] = queue.Queue()

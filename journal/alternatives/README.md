@@ -28,13 +28,16 @@ The other entries:
 | `fluid/floor_shapes.cpp` | None | A model | [One law](../one-law.md) |
 | `policer_by_limit.cpp`, `rate_by_plateau.cpp` | None | Listings | [One law](../one-law.md) |
 | `drains-allow-for-uneven-hosts.patch`, `drains-with-less-margin.patch` | None | Listings | [The loop](../the-loop.md) |
-| `best-rate-without-bunched-acks.patch`, `short-bursts-without-blind-trips.patch` | In their first lines | Patches | [The rate alone](../the-rate-alone.md) |
+| `best-rate-without-bunched-acks.patch`, `sprints-against-the-highest-rate.patch` | In their first lines | Patches | [The rate alone](../the-rate-alone.md) |
+| `short-bursts-without-blind-trips.patch` | 6e62d4d0 | A patch, of which the law now has a part: no round trips count as progress | [The rate alone](../the-rate-alone.md) |
+| `shift-after-the-price.patch`, `sooner-floor-for-many-trunks.patch`, `gentler-opening-of-long-bursts.patch` | In their first lines | Patches | [The landing](../landing-the-law.md) |
 | `news-only-for-wide-rings.patch` | None | A listing | [The landing](../landing-the-law.md) |
 | `policer-limit-for-each-packet.patch` | None | A listing | [Sharing a policer](../sharing-a-policer.md) |
 | `fitted-law/` | 20deb52 | Release 0.1's `src/control` | [The small law](../small-law.md) |
 | `contest-by-loss.patch`, `contest_by_claim.cpp` | None | Listings | [The new law beside TCP](../level-beside-tcp.md) |
 | `contest_by_suspicion.cpp`, `contest_by_residue.cpp`, `claim_of_a_rate.cpp` | None | Listings | [A hard test for TCP](../hard-drain-test.md) |
 | `contest-on-trial.patch` | None | Listings | [False contests](../false-contests.md) |
+| `no-joined-drains-on-late-hosts.patch`, `long-drain-periods-only-in-noise.patch` | In their first lines | Patches | [False contests](../false-contests.md) |
 | `guard_by_experience.cpp` | 83409e6 | A listing | [Beside CUBIC](../beside-cubic.md) |
 | `guard_by_ledger.cpp` | 8b72453 | A listing | [Beside CUBIC](../beside-cubic.md) |
 | `guard_by_patience.cpp`, `guard_searched_family.cpp` | 3f3566a | Listings | [Asking before claiming](../trust.md) |

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The lead, in audits of 160 generated runs (seed 5070).
+Audits of 160 generated runs (seed 5070).
 
 ## How it showed
 

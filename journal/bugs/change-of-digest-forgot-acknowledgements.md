@@ -2,7 +2,7 @@
 
 ## Found by
 
-The lead, by reading.
+Reading the code.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of the changes to the law, with a limit on packets: `sharing/probes-use-up-a-limit-on-packets`. The lead found the same with a limit on bytes.
+The tester of the changes to the law, with a limit on packets: `sharing/probes-use-up-a-limit-on-packets`. A limit on bytes showed the same.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The lead, in traces of random pairs of jobs behind a policer.
+Traces of random pairs of jobs behind a policer.
 
 ## How it showed
 

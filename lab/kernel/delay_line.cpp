@@ -10,6 +10,8 @@
 
 #include <array>
 
+#include "sockets/socket_address.h"
+
 namespace taketurns::kernel {
 namespace {
 
@@ -18,11 +20,6 @@ constexpr size_t kOffloadHeader = 10;
 constexpr size_t kMaxFrame = kOffloadHeader + ETH_HLEN + 65'535;
 constexpr int kSocketBuffer = 32 << 20;
 constexpr int kFramesAtOnce = 64;
-
-template <class Value>
-bool set_option(const Descriptor& socket, int level, int name, const Value& value) {
-  return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
-}
 
 /// The socket receives only frames addressed to another host, and none if `protocol` is zero.
 Descriptor open_packet_socket(const CableEnd& end, uint16_t protocol) {

@@ -81,10 +81,6 @@ void look_up(Cluster& cluster, uint16_t first_port, Duration wait_limit) {
   }
 }
 
-bool is_loopback(const Address& address) {
-  return address.is_ipv4() ? address.host[12] == 127 : address.host == Address::resolve("[::1]:1").host;
-}
-
 /// The address on this host's line, unless that is translated on the way, or is a name that means loopback only here.
 /// The others then see the address from which this host sends to them.
 Address own_address(const Cluster& cluster) {

@@ -96,8 +96,6 @@ void refuse_stray_entries(const std::filesystem::path& folder, const Scenario& s
   }
 }
 
-uint64_t checksum(std::string_view text) { return extend_crc(0, std::as_bytes(std::span(text))); }
-
 /// Whether this text, added to the end of a scenario, leaves its last table as it was.
 bool is_only_events(const std::string& added) {
   std::istringstream lines(added);
@@ -138,7 +136,7 @@ bool has_users_scenario(const std::filesystem::path& folder, const std::optional
   if (!std::filesystem::exists(folder / "scenario.toml")) return false;
   if (!earlier) return true;
   return earlier->contains(kWrittenScenario) &&
-         earlier->at(kWrittenScenario) != checksum(read_file(folder / "scenario.toml"));
+         earlier->at(kWrittenScenario) != crc_of(read_file(folder / "scenario.toml"));
 }
 
 /// So an earlier release's scenario.toml may be the user's, and is kept before this release records one as its own.
@@ -220,8 +218,8 @@ void begin_run_folder(const std::filesystem::path& folder, const Scenario& scena
                             {"paths", scenario.overrides.paths},
                             {"untuned", scenario.overrides.untuned},
                             {kClosesLogs, true},
-                            {kPlayedScenario, {{"size", played.size()}, {"checksum", checksum(played)}}},
-                            {kWrittenScenario, is_users ? Json() : Json(checksum(scenario.text))}};
+                            {kPlayedScenario, {{"size", played.size()}, {"checksum", crc_of(played)}}},
+                            {kWrittenScenario, is_users ? Json() : Json(crc_of(scenario.text))}};
   write_file(folder / "run.json", description.dump(1, ' ', false, Json::error_handler_t::replace) + "\n");
 }
 
@@ -231,7 +229,7 @@ bool begins_as_played(const std::filesystem::path& folder, const Scenario& scena
     const Json& played = json.at(kPlayedScenario);
     const std::string text = shared_text(scenario.text);
     const size_t size = std::min(played.at("size").get<size_t>(), text.size());
-    return played.at("checksum") == checksum(text.substr(0, size)) && is_only_events(text.substr(size));
+    return played.at("checksum") == crc_of(text.substr(0, size)) && is_only_events(text.substr(size));
   });
 }
 

@@ -5,7 +5,6 @@
 #include <net/if.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/host_and_port.h"
 #include "base/text.h"
@@ -16,13 +15,6 @@ namespace taketurns {
 namespace {
 
 constexpr std::array<uint8_t, 12> kIpv4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
-
-template <typename Number>
-std::optional<Number> parse_number(std::string_view text) {
-  Number number = 0;
-  const auto [stop, problem] = std::from_chars(text.begin(), text.end(), number);
-  return problem == std::errc() && stop == text.end() ? std::optional(number) : std::nullopt;
-}
 
 }  // namespace
 

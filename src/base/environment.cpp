@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <charconv>
 #include <numeric>
 #include <utility>
 
@@ -129,9 +128,7 @@ std::optional<Text> nearest_real_name(Text name) {
 }  // namespace
 
 int parse_count(std::string_view text) {
-  int value = 0;
-  const auto [stop, failure] = std::from_chars(text.begin(), text.end(), value);
-  if (failure == std::errc() && stop == text.end() && value >= 0) return value;
+  if (const std::optional<int> count = parse_number<int>(text); count >= 0) return *count;
   throw Error(ErrorCode::invalid_argument, fmt::format("{:?} is not a whole number", text));
 }
 

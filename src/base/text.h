@@ -3,6 +3,8 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <charconv>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -23,6 +25,14 @@ inline std::vector<std::string_view> list_items(std::string_view list) {
     list.remove_prefix(std::min(item.size() + 1, list.size()));
   }
   return items;
+}
+
+/// Returns nothing unless the whole text is a decimal number that fits.
+template <typename Number>
+std::optional<Number> parse_number(std::string_view text) {
+  Number number = 0;
+  const auto [stop, problem] = std::from_chars(text.begin(), text.end(), number);
+  return problem == std::errc() && stop == text.end() ? std::optional(number) : std::nullopt;
 }
 
 inline std::string_view without_byte_order_mark(std::string_view text) {

@@ -15,7 +15,7 @@ uint64_t id_of(const GroupOptions& options) {
   std::string text = fmt::format("{} {}", options.name, options.generation.value_or(0));
   for (const Address& member : options.members) text += fmt::format(" {}:{}", fmt::join(member.host, "."), member.port);
   for (const int rank : options.job_ranks) text += fmt::format(" {}", rank);
-  return extend_crc(0, std::as_bytes(std::span(text)));
+  return crc_of(text);
 }
 
 bool is_failure(const std::optional<Error>& error) { return error && error->code() != ErrorCode::cancelled; }

@@ -72,7 +72,6 @@ void PortTable::replace_in_silence(PortIndex port) {
   const Time repaid_at = std::max(searches_repaid_at_, now) + kReplacementInterval;
   if (repaid_at > now + (kUsualPorts - size_) * kReplacementInterval) return revisit(port);
   searches_repaid_at_ = repaid_at;
-  ++replaced_;
   close(port);
 }
 
@@ -88,7 +87,6 @@ PortIndex PortTable::fresh_port(Duration max_age) {
 void PortTable::replace(PortIndex port, Time& last_done, Duration interval) {
   if (!ports_[port].is_open || last_done > clock_.now() - interval) return;
   last_done = clock_.now();
-  ++replaced_;
   close(port);
 }
 

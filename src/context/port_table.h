@@ -33,7 +33,6 @@ class PortTable {
   int search_share(uint32_t& counted_in) { return share_among(silent_flows_.count(counted_in, clock_.now())); }
   /// The generation changes whenever the index is given another UDP port.
   uint32_t generation(PortIndex port) const { return ports_[port].generation; }
-  uint64_t replaced() const { return replaced_; }
 
   void on_flow_opened() { ++flows_; }
   void on_flow_closed() { --flows_; }
@@ -84,7 +83,6 @@ class PortTable {
   int flows_ = 0;
   Census bulk_flows_;
   Census silent_flows_;
-  uint64_t replaced_ = 0;
   Time last_replacement_ = Time::min();
   Time last_fresh_port_ = Time::min();
   Time searches_repaid_at_ = Time::min();  // Each replacement in silence moves this on by one interval.

@@ -51,7 +51,7 @@ class SharedBursts {
   std::optional<ProgressReport> progress_report(Time now) const { return locked().job.report(latest(now)); }
   std::optional<BurstNews> news(Time now) const { return locked().job.news(latest(now)); }
   Duration news_interval() const { return locked().job.news_interval(); }
-  bool is_losing_time() const { return locked().job.is_losing_time(); }
+  bool needs_news() const { return locked().job.needs_news(); }
   std::optional<BurstProgress> progress(const BurstPart& part) const { return locked()->progress(part); }
   uint64_t begun() const { return locked()->begun(); }
   Rate best_rate() const { return locked()->best_rate(); }

@@ -19,6 +19,12 @@ constexpr double kOpening = 0.5;
 // The window shrinks by this part of what was lost, and down to this part of the peak.
 constexpr double kCut = 0.4;
 constexpr double kLeastClaim = 0.05;
+// TCP can keep a fast link's buffer so full that a flow loses this part however slow it is. One that then has less than
+// this part of its peak is locked out. For so many periods it keeps this part, which makes TCP lose too.
+constexpr double kLockoutLoss = 0.1;
+constexpr double kLockedOutPart = 0.2;
+constexpr double kPushingPeriods = 200;
+constexpr double kPushingClaim = 0.5;
 // More loss than this comes from other claims. Each step of so much beyond it adds one more cut.
 constexpr double kTcpLoss = 0.05;
 constexpr double kLossStep = 0.03;
@@ -64,7 +70,11 @@ void Claim::on_timing(const LawView& law, int flows, bool grows, double done) {
   flows_ = flows;
   fall_behind(law, law.elapsed);
   behind_ = std::max(behind_ - throughput_.fresh() * flows, Bytes());
+  pushes_for_ -= law.elapsed / Drain::period(law);
   if (!grows) return;
+  if (law.is_fast() && throughput_.lasting_loss() > kLockoutLoss &&
+      throughput_.mean() * flows < law.peak * kLockedOutPart)
+    pushes_for_ = kPushingPeriods;
   stuck_for_ += law.elapsed / Drain::period(law);
   if (law.peak > stuck_at_ * 1.4 || stuck_for_ > kRetryPeriods) {
     stuck_at_ = law.peak;
@@ -100,7 +110,7 @@ void Claim::grow(const LawView& law) {
 void Claim::on_lost(const LawView& law, double part) {
   const double steps = std::max(throughput_.loss() - kTcpLoss, 0.0) / kLossStep;
   const double cuts = (1 + steps) / turn(law);
-  rate_ = std::max(rate_ * std::exp(-kCut * cuts * part), law.peak * kLeastClaim);
+  rate_ = std::max(rate_ * std::exp(-kCut * cuts * part), law.peak * (pushes_for_ > 0 ? kPushingClaim : kLeastClaim));
   window_ = rate_ * law.trip;
 }
 

@@ -41,9 +41,10 @@ class Claim {
   double done_ = 0.5;
   Bytes window_;
   Rate rate_;
-  Bytes behind_;          // Half of the link.
-  Rate stuck_at_;         // A peak that the claim has not raised,
-  double stuck_for_ = 0;  // for so many periods between drains.
+  Bytes behind_;           // Half of the link.
+  double pushes_for_ = 0;  // In periods.
+  Rate stuck_at_;          // A peak that the claim has not raised,
+  double stuck_for_ = 0;   // for so many periods between drains.
 };
 
 }  // namespace taketurns

@@ -20,8 +20,11 @@ constexpr double kTrustKept = 0.75;
 constexpr double kStarved = 0.25;
 // A flow that knows nothing of its neighbours needs only one, if the queue is this many times the usual.
 constexpr double kOverflowInUsuals = 1.5;
-// Flows that open together overflow a buffer by themselves, and hear of it for up to this many round trips.
+// Flows that open together overflow a buffer by themselves, and hear of it for up to this many round trips
+// after its queue has formed.
 constexpr double kCollidingTrips = 7;
+// On a shorter path they count from the start, or a first burst that begins together with TCP would be late.
+constexpr Seconds kLongPath{1e-3};
 // So many slow drains in a row are proof too.
 constexpr double kSlowDrains = 3;
 // With less than half of the link, a flow shares it.
@@ -59,12 +62,13 @@ void Contest::on_timing(const FlowSample& flow, LawView law) {
   if (law.peak > Rate() && (claim_.has_seen_link(law) || (!competes() && law.least < law.usual())))
     law.packet_time = std::min<Seconds>(flow.packet / law.peak * std::min(flow.share.part, 1.0), law.rest / 2);
   law.both_ways = flow.path.both_ways;
+  const Seconds passed = law_.trip > Seconds{} ? Seconds(law.now - law_.now) : Seconds{};
   law_ = law;
   has_had_calm_burst_ |= flow.share.burst_number > 2 && !has_competed_;
   packet_ = flow.packet;
   busy_flows_ = flow.share.busy_flows;
   const double periods = law.elapsed / Drain::period(law);
-  age_ += law.elapsed / law.trip;
+  if (queued_trips_ > 0 || law.least > law.usual() || law.rest < kLongPath) queued_trips_ += law.elapsed / law.trip;
   throughput_.on_timing(law, drain_.is_draining());
   overflows_.on_timing(law, periods, competes());
   if ((drain_.is_overdue() || law.trunks > 1) && overflows_.is_nearly_full(law)) count_overflow();
@@ -77,6 +81,7 @@ void Contest::on_timing(const FlowSample& flow, LawView law) {
     if (!drain->is_held) count_slow_drain(drain->was_slow);
   }
   look_for_route(periods);
+  if (law.is_fast()) count_starvation(passed / Drain::period(law));
   const bool claims = competes() && !drain_.is_draining();
   claim_.on_timing(law, busy_flows_, claims, flow.share.burst ? flow.share.burst->fraction() : 0.5);
   if (claims && law.least < law.bare()) credit_ = std::max(0.0, credit_ - kIdle * periods);
@@ -130,9 +135,16 @@ void Contest::count_overflow() {
   trust_ *= kTrustKept;
   // A newcomer among claims sees their drains succeed, and would starve while it counted.
   // Across several trunks, the flows of one wide job that begin together look the same.
-  const bool is_newcomer = law_.trunks == 1 && age_ > kCollidingTrips && !is_settled() && trust_ == 0 &&
+  const bool is_newcomer = law_.trunks == 1 && queued_trips_ > kCollidingTrips && !is_settled() && trust_ == 0 &&
                            law_.least > kOverflowInUsuals * law_.trunks * law_.usual();
   if (overflows_.take_proof(law_, trust_) || is_newcomer) convict();
+}
+
+void Contest::count_starvation(double periods) {
+  const double part = throughput_.mean() * busy_flows_ / claim_.link(law_);
+  if (has_own_class_ || !starvation_.on_timing(law_, packet_, part, periods)) return;
+  trust_ *= kTrustKept;
+  convict();
 }
 
 void Contest::convict() {

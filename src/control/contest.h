@@ -5,14 +5,15 @@
 #include "control/claim.h"
 #include "control/drain.h"
 #include "control/route_check.h"
+#include "control/starvation.h"
 
 namespace taketurns {
 
 /// Keeps the bound behind a delay that yielding cannot remove: traffic that ignores delay, such as TCP, or a route that
 /// has grown longer. Each RateLaw has one.
 ///
-/// A contest begins when a queue outlasts a Drain, or with proof from OverflowWatch. The flow then sends at least its
-/// Claim, until several drains have succeeded. Without a contest, only the drains touch the law.
+/// A contest begins when a queue outlasts a Drain, or with proof from OverflowWatch or Starvation. The flow then
+/// sends at least its Claim, until several drains have succeeded. Without a contest, only the drains touch the law.
 class Contest {
  public:
   explicit Contest(const FlowSetup& setup)
@@ -42,6 +43,7 @@ class Contest {
   void on_held(Seconds residue);
   void count_slow_drain(bool was_slow);
   void count_overflow();
+  void count_starvation(double periods);
   void convict();
   void look_for_route(double periods);
   bool is_among_claims() const;
@@ -55,12 +57,13 @@ class Contest {
   Drain drain_;
   Claim claim_;
   RouteCheck route_;
+  Starvation starvation_;
 
   LawView law_;
   Bytes packet_;
   int busy_flows_ = 1;
 
-  double age_ = 0;           // The round trips for which it has sent.
+  double queued_trips_ = 0;  // For which it has sent, since it first met an unusual queue.
   double credit_ = 0;        // Each proof of other traffic adds to it, and each drain that succeeds takes from it.
   bool is_opening_ = false;  // No timing has come since a pause of a round trip.
   double slow_drains_ = 0;

@@ -15,6 +15,9 @@ constexpr double kMeasuredPart = 0.06;
 constexpr double kMuchLess = 0.7;
 // A longer burst would be silent for a second in the one test of its rate, which a receiver could take for a stall.
 constexpr Duration kLongestTested = std::chrono::seconds(3);
+// No stall or chance makes a long burst slow throughout. So it counts as a proof for each such time, up to so many.
+constexpr Seconds kProvingSolo{0.15};
+constexpr double kMostProofs = 3;
 
 }  // namespace
 
@@ -58,7 +61,10 @@ void Deference::review(const Record& burst) {
   } else if (burst.waited == 0 && speed < kMuchLess) {
     // TCP at its NIC's rate also leaves the queue empty until a burst opens, but it then overflows it.
     const bool is_apart = burst.made_its_own_queue && !burst.has_lost && *burst.early_speed > kMuchLess * speed;
-    evidence_ = std::clamp(evidence_ + (is_apart ? 1 : -params_.proofs_to_wait), std::min(evidence_, -most), most);
+    // A checkpoint, or a short burst that was taken for one, is no such burst.
+    const Seconds length = progress.fraction() * std::min(progress.solo_time, last_solo);
+    const double proofs = std::clamp(length / kProvingSolo, 1.0, kMostProofs);
+    evidence_ = std::clamp(evidence_ + (is_apart ? proofs : -params_.proofs_to_wait), std::min(evidence_, -most), most);
   }
 }
 
@@ -104,9 +110,10 @@ double Deference::decide(const FlowSample& flow, double speed) {
   const double luck = Random(flow.now.time_since_epoch().count()).uniform();
   const double shortest = (kOpeningTrips + 1) * flow.path.smoothed_round_trip / Seconds(burst_.progress.solo_time);
   const bool is_usual = burst_.progress.solo_time < std::min(2 * last_solo_, kLongestTested);
-  if (alike_ >= params_.bursts_before_test && burst_.made_its_own_queue && is_usual && luck < 0.5 &&
+  // All ranks of a job test in the same burst, so that it pays only once.
+  if (alike_ >= params_.bursts_before_test && burst_.made_its_own_queue && is_usual &&
       !std::exchange(has_tested_, true)) {
-    return shortest < 2 * params_.mean_wait ? std::max(params_.mean_wait * (0.5 + 2 * luck), shortest) : 0;
+    return shortest < 2 * params_.mean_wait ? std::max(params_.mean_wait * (0.5 + luck), shortest) : 0;
   }
   if (speed > params_.lone_speed && burst_.waited > 0) failures_ = 0;
   if (speed > params_.lone_speed || evidence_ < params_.proofs_to_wait || burst_.progress.fraction() > 0.5) return 0;

@@ -70,7 +70,7 @@ Duration JobStanding::news_interval() const {
   return std::max({to_duration(Seconds(burst.solo_time) * part), peers_.round_trip(), kLeastNewsInterval});
 }
 
-bool JobStanding::is_losing_time() const {
+bool JobStanding::needs_news() const {
   const auto burst = bursts_.backlog() > Bytes() ? bursts_.progress() : std::nullopt;
   return !has_reports_ && burst && burst->solo_time > Duration{} &&
          burst->age - peers_.round_trip() > burst->solo_time * (position() + kNeedsNews);

@@ -34,7 +34,7 @@ class JobStanding {
   std::optional<BurstNews> news(Time now) const;
   void on_news(const BurstNews& news, Time now);
   Duration news_interval() const;
-  bool is_losing_time() const;
+  bool needs_news() const;
 
   /// The least fraction that a flow of this endpoint, or of a nearby one, has delivered.
   double slowest(Time now) const;

@@ -18,11 +18,12 @@ struct LawView {
   Seconds trip{};     ///< The round trip, with its queue,
   Seconds rest{};     ///< and without the queue on the way out.
   Seconds queue{};
-  Seconds least{};        ///< The least queue of the last few timings, without any smoothing.
-  Seconds level{};        ///< The queue that a flow of weight 1 would hold by itself,
-  Seconds quiet_level{};  ///< and the same on a path without noise.
-  Rate share;             ///< At which the flow's bytes leave the queue.
-  Rate peak;              ///< The best that it has delivered, or zero.
+  Seconds least{};         ///< The least queue of the last few timings, without any smoothing.
+  Seconds level{};         ///< The queue that a flow of weight 1 would hold by itself,
+  Seconds quiet_level{};   ///< and the same on a path without noise.
+  Rate share;              ///< At which the flow's bytes leave the queue.
+  Rate peak;               ///< The best that it has delivered, or zero.
+  double loss_markup = 1;  ///< Its recent overflows slow it as much as a queue this many times as long would.
 
   int trunks = 1;          ///< The flow meets the sum of so many queues, which need not empty together.
   bool is_hashed = false;  ///< Its packets take several paths, with queues of their own.

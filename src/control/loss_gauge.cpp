@@ -18,6 +18,7 @@ constexpr double kWorstCable = 0.36;
 void LossGauge::restart(Time now) {
   span_ = {.began = now};
   if (policer_) policer_->on_resume();
+  if (rests_) rests_->on_resume(now);
 }
 
 void LossGauge::acquit() {
@@ -28,11 +29,15 @@ void LossGauge::acquit() {
 
 void LossGauge::on_queue(Seconds queue, Seconds level, Seconds trip, Seconds elapsed) {
   level_ = level;
+  queue_ = queue;
   trip_ = trip;
   top_ = std::max(queue, top_ * (1 - elapsed / trip / params_.loss_memory));
   span_.longest_queue = std::max(span_.longest_queue, queue);
+  span_.shortest_queue = std::min(span_.shortest_queue, queue);
   calm_for_ += elapsed;
-  if (calm_for_ > params_.policer_memory) policer_.reset();
+  if (calm_for_ <= params_.policer_memory) return;
+  policer_.reset();
+  rests_.reset();
 }
 
 // A cable's losses come at random, so it is excused a third more than its mean, and a few in a row.
@@ -41,6 +46,7 @@ void LossGauge::on_delivered(double packets, Time sent, Time now) {
   const double in_a_row = std::min(4.0, 800 * cable_);
   excused_ = std::min(excused_ + part * packets, in_a_row + part * std::max(params_.loss_span, span_.delivered));
   if (policer_) policer_->on_delivered(packets);
+  if (rests_) rests_->on_delivered(packets, sent);
   count(&Span::delivered, packets, sent, now);
 }
 
@@ -49,7 +55,12 @@ double LossGauge::on_lost(double packets, Time sent, Time now) {
   const double excused = std::min(packets, excused_);
   excused_ -= excused;
   if (policer_) policer_->on_lost(packets - excused);
+  if (rests_) rests_->on_lost(packets, sent);
   return packets - excused;
+}
+
+double LossGauge::most_rate() const {
+  return std::min(policer_->most_rate(), std::max(rests_->limit(), Policer::kLeastRate));
 }
 
 void LossGauge::count(double Span::*fate, double packets, Time sent, Time now) {
@@ -57,11 +68,16 @@ void LossGauge::count(double Span::*fate, double packets, Time sent, Time now) {
   span_.*fate += packets;
   span_.first_sent = std::min(span_.first_sent, sent);
   span_.last_sent = std::max(span_.last_sent, sent);
-  if (span_.packets() >= params_.loss_span && span_.length() > trip_ / 2)
-    judge(std::exchange(span_, {.began = span_.began, .first_sent = span_.last_sent}), now);
+  if (span_.packets() < params_.loss_span || span_.length() <= trip_ / 2) return;
+  // One Ack can report a whole span's losses, with no timing among them.
+  const Span next{
+      .began = span_.began, .first_sent = span_.last_sent, .longest_queue = queue_, .shortest_queue = queue_};
+  judge(std::exchange(span_, next), now);
 }
 
 void LossGauge::judge(const Span& span, Time now) {
+  // A policer builds no queue, so this was a shaper with a large bucket.
+  if (span.lost > 0 && span.shortest_queue > level_) policer_.reset();
   if (policer_) proven_ = policer_->on_span(span.rate(), span.loss());
   const bool has_queue = span.longest_queue > level_ / 2;
   const double by_chance = policer_ ? 0 : 3 * std::sqrt(cable_ / span.packets());
@@ -77,6 +93,7 @@ void LossGauge::judge(const Span& span, Time now) {
 void LossGauge::suspect(const Span& span, Time now) {
   policer_.emplace(span.rate(), proven_);
   policer_->on_lost(span.lost);
+  if (!rests_) rests_.emplace(now);
   slowed_ = {};
   span_ = {.began = now};
 }

@@ -5,6 +5,7 @@
 
 #include "control/params.h"
 #include "control/policer.h"
+#include "control/policer_rests.h"
 
 namespace taketurns {
 
@@ -24,6 +25,8 @@ class LossGauge {
   void restart(Time now);
   /// The heavy loss had another cause.
   void acquit();
+  /// The same, but what is known of the cable stays.
+  void dismiss_policer() { policer_.reset(); }
   /// `level` is the queue that a flow of weight 1 would hold by itself. The sample stands for the time `elapsed`.
   void on_queue(Seconds queue, Seconds level, Seconds trip, Seconds elapsed);
   void on_delivered(double packets, Time sent, Time now);
@@ -32,7 +35,10 @@ class LossGauge {
 
   Verdict verdict() const { return policer_ ? Verdict::policer : tested_ ? Verdict::cable : Verdict::none; }
   const std::optional<Policer>& policer() const { return policer_; }
+  /// The limit of the pace behind a policer.
+  double most_rate() const;
   double cable_loss() const { return cable_; }
+  Seconds top() const { return top_; }
 
  private:
   struct Span {
@@ -42,6 +48,7 @@ class LossGauge {
     double delivered = 0;
     double lost = 0;
     Seconds longest_queue{};
+    Seconds shortest_queue{};
 
     double packets() const { return delivered + lost; }
     double loss() const { return lost / packets(); }
@@ -56,12 +63,14 @@ class LossGauge {
   void measure_cable(const Span& span, Time now);
 
   const Params& params_;
+  Seconds queue_{};
   Seconds level_{};
   Seconds trip_{};
   Seconds top_{};  // About the longest recent queue.
   Span span_;
 
   std::optional<Policer> policer_;
+  std::optional<PolicerRests> rests_;  // They outlast a false acquittal.
   double proven_ = 0;       // The last policer's rate. A flow that has been locked out could not measure it again.
   Seconds calm_for_{};      // The time spent sending since the last heavy span.
   Span slowed_;             // The sum of the spans far below the policer's rate, since the last without loss.

@@ -14,8 +14,10 @@ namespace {
 constexpr double kSpanInTrips = 1.5;
 constexpr Duration kHostsTime = std::chrono::microseconds(20);
 constexpr Duration kLongestSpan = std::chrono::microseconds(1200);
-// Samples that are over this many spans apart show only the queue. A flow that slow keeps what it has measured.
+// Samples that are over this many spans apart show the queue's humps too, so they can only lower what a flow has
+// measured. They do so by their mean over this time, since every other sample is no spike.
 constexpr int kWidestSpan = 3;
+constexpr double kBoundMemory = 0.5;
 // A longer spike counts as this one, so that a single stall does not set the level.
 constexpr double kLongestSpike = 1e-3;
 // A host's delay swings by about this many times its mean spike. Packets on a quiet link make this much of that.
@@ -114,12 +116,17 @@ void PathNoise::measure_spikes(const Sample& latest, Duration span, double rate)
   }
   const auto& [last, after, middle, before, first] = spaced;
   while (recent_.front().sent < first.sent) recent_.pop_front();
-  if (last.sent - first.sent > 4 * kWidestSpan * span) return;
   const double slope = std::min(after.delay - last.delay, before.delay - first.delay);
   const double even =
       std::lerp(before.bytes, after.bytes, Seconds(middle.sent - before.sent) / (after.sent - before.sent));
   const double explained = std::max({0.0, slope, (middle.bytes - even) / rate});
   const double spike = std::clamp(middle.delay - std::max(before.delay, after.delay) - explained, 0.0, kLongestSpike);
+  bound_measured_for_ = std::min(bound_measured_for_ + latest.time, kBoundMemory);
+  swing_bound_ += std::min(1.0, latest.time / (bound_measured_for_ + 1e-9)) * (kSwingInSpikes * spike - swing_bound_);
+  if (last.sent - first.sent > 4 * kWidestSpan * span) {
+    if (swing_bound_ < swing_) swing_ += std::min(1.0, latest.time / swing_measured_for_) * (swing_bound_ - swing_);
+    return;
+  }
   swing_measured_for_ =
       std::min(std::max(swing_measured_for_, kFirstMemory) + latest.time, params_.noise_memory.count());
   swing_ += std::min(1.0, latest.time / swing_measured_for_) * (kSwingInSpikes * spike - swing_);

@@ -81,6 +81,8 @@ class PathNoise {
   double packet_time_ = 0;   // On the link, at most,
   double least_gap_ = 1e-3;  // and the same by the arrivals alone.
   double swing_measured_for_ = 0;
+  double swing_bound_ = 0;  // By all samples, however far apart.
+  double bound_measured_for_ = 0;
   double stall_ = 0;
   double stall_measured_for_ = 0;
   Duration first_delay_{};  // Of the batches that have just arrived together.

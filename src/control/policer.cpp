@@ -61,7 +61,7 @@ double Policer::least_rate(double weight) const {
 }
 
 // Each loss takes its part off the flow's rate, so growth makes up for that where the loss is what the flow bears.
-double Policer::growth(double weight, double share, double /*peak*/) const {
+double Policer::growth(double weight, double share) const {
   const double doubt = kFirstDoubt / (1 + std::pow(spans_ / kDoubtedSpans, 2));
   const double full = std::max(kSlowestPolicer, kUnseenRate * (1 + doubt) * rate());
   const double lack = std::pow(weight, kWeightPower) * full / share;

@@ -25,8 +25,8 @@ class Policer {
   double rate() const;
   double least_rate(double weight) const;
   double most_rate() const;
-  /// The most by which a flow may grow in a round trip. `peak` is its best rate in any span, however short.
-  double growth(double weight, double share, double peak) const;
+  /// The most by which a flow may grow in a round trip.
+  double growth(double weight, double share) const;
 
  private:
   double recent_;    // Each loss lowers this best rate by as much.

@@ -26,10 +26,16 @@ constexpr double kMostFastLevels = 3;
 constexpr double kLeastFirstGap = 5e-3;
 // The share lags by one and a half round trips, so this doubles it in each.
 constexpr double kFirstGrowth = 1.5;
+// A start has found the link within this many round trips.
+constexpr double kStartTrips = 16;
 // On a long path, a shift moves the aim by up to this part of the round trip beyond a short one, and at most so far.
 constexpr double kReachInTrips = 0.8;
 constexpr double kShortTrip = 1e-3;
 constexpr double kLongestReach = 3e-3;
+// Bytes that can wait open at this part of their usual rate, and take this part of a round trip with an empty queue as
+// a sign of room. Queues swing, so they would otherwise take back at each dip what they have yielded.
+constexpr double kPatientOpening = 0.2;
+constexpr double kPatientGrowth = 0.3;
 // A drain aims at this many levels below zero, so that a latecomer sees a path without any queue.
 constexpr double kBelowEmpty = 1.5;
 // A neighbour that is off its core leaves a flow alone for less than this.
@@ -38,6 +44,17 @@ constexpr Duration kAloneFor = std::chrono::milliseconds(30);
 // this many round trips their paces vary at random, over this part.
 constexpr double kSteadyTrips = 100;
 constexpr double kDither = 0.03;
+// From this rate on, a port may hold only a few levels.
+constexpr double kFastLink = 12e9 / 8;
+// Where the queue has no room for swings, departures are smoothed for this much longer, and the aim is so much lower.
+constexpr double kTightLag = 24e-6;
+constexpr double kTightMargin = 12e-6;
+// A wary flow grows by this much less, and opens again only after so many more round trips without a queue.
+constexpr double kWaryGrowth = 0.7;
+constexpr double kWaryTrips = 4.5;
+// An overflow is heavy loss beyond this many times a cable's, in a window of at least so many packets.
+constexpr double kCableMargin = 4;
+constexpr double kOverflowWindow = 30;
 // In packets for each round trip.
 constexpr double kSparsestPace = 0.25;
 constexpr Duration kOverflowReports = std::chrono::milliseconds(100);  // A receiver's come at least this often.
@@ -59,9 +76,10 @@ RateLaw::RateLaw(const FlowSetup& setup)
       losses_(params_),
       contest_(setup) {}
 
-double RateLaw::log_weight() const { return urgency_ - cut_; }
+double RateLaw::log_weight() const { return urgency_ - cut_ - short_buffer_.cut(); }
 double RateLaw::weight() const { return std::exp(log_weight()); }
 double RateLaw::link() const { return std::max(peak(), kSlowestLink); }
+double RateLaw::reach() const { return std::min(kReachInTrips * (least_trip_ - kShortTrip), kLongestReach); }
 double RateLaw::quiet_level() const {
   return params_.level.count() * std::pow(kUnitRate / link(), 1 / params_.steepness);
 }
@@ -107,6 +125,7 @@ void RateLaw::begin(const FlowSample& flow, Duration pause) {
   // A flow that has never met a queue goes on from where it was.
   if (is_starting_) share_ = std::max(peak() > 0 ? 2 * share_ : share_, pace_);
   usual_ = usual.bytes_per_second();
+  if (!is_starting_ && is_patient(flow)) share_ *= kPatientOpening;
   has_price_ = false;
   open(flow);
 
@@ -115,6 +134,11 @@ void RateLaw::begin(const FlowSample& flow, Duration pause) {
   if (has_computed) cut_ /= 2;
   contest_.on_resume(flow.now);
   share_ = pace_ = contested(pace_);
+}
+
+// On a long path, the round trips that patience costs would delay a job that is alone.
+bool RateLaw::is_patient(const FlowSample& flow) const {
+  return takes_turns_ && flow.share.burst && flow.share.burst->overlapped && least_trip_ < kShortTrip;
 }
 
 // A small burst is over before it can learn anything, so it goes at once unless such bursts have lost packets.
@@ -129,7 +153,9 @@ void RateLaw::open(const FlowSample& flow) {
   const Bytes left = flow.share.burst ? flow.share.burst->size - flow.share.burst->delivered : Bytes();
   const double size = last_size_ = count(std::max(left, flow.backlog));
   const double small = std::min(params_.small_burst, least_trip_ * (is_measured_ ? 2 * peak() : 4 * limit_));
-  opening_ = size * flow.share.busy_flows <= small && size <= blind_ ? 3 * size / trip_ : 0;
+  // A larger one may keep that limit in flight, since a peak from such short bursts says nothing of the link.
+  const double paced = peak() > 0 && !is_measured_ ? blind_ / trip_ : 0;
+  opening_ = size * flow.share.busy_flows > small ? 0 : size <= blind_ ? 3 * size / trip_ : paced;
   pace_ = share_ = std::min(std::max(share_, opening_), ceiling());
 }
 
@@ -184,7 +210,8 @@ void RateLaw::measure_peak(const PathEstimate& path) {
       .least_length = std::max(trip_, 30 * kNicDelay) + params_.stall_in_noises * noise_.mean(),
       .least_size = 16 * packet_,
       .has_queue = noise_.queue() > noise_.mean(),
-      .is_searching = is_starting_ || bare_trips_ > 10};
+      .is_searching = is_starting_ || bare_trips_ > 10,
+      .has_several_links = path.is_mean};
   if (best_.on_sample(sample)) is_measured_ |= sample.arrival > 16 * least_trip_ || queue_ > level();
 }
 
@@ -194,9 +221,10 @@ double RateLaw::ceiling() const {
   const double spare_trips = std::max(bare_trips_, burst_number_ <= 1 && !has_lost_ ? 1.5 * empty_trips_ : 0);
   const double headroom = is_starting_ ? 8 : params_.headroom + std::min(spare_trips / 5, 2.0);
   // A peak may have been measured while the path was crippled.
-  const double least = has_price_ ? (bare_trips_ > 10 ? params_.first_window * packet_ / trip_ : 0) : opening_;
+  const double least = std::max(has_price_ && is_measured_ ? 0 : opening_,
+                                has_price_ && bare_trips_ > 10 ? params_.first_window * packet_ / trip_ : 0);
   const double most = peak() == 0 ? limit_ : std::min(limit_, std::max(least, peak() * headroom));
-  return losses_.policer() ? std::min(most, losses_.policer()->most_rate() * packet_) : most;
+  return losses_.policer() ? std::min(most, losses_.most_rate() * packet_) : most;
 }
 
 // Without a queue, only loss has slowed the flow. It then keeps enough packets to find out soon what that loss is.
@@ -206,28 +234,40 @@ double RateLaw::least_share(const FlowSample& flow) const {
   return std::max({packets * packet_, std::max(peak(), 1e6) * params_.least_share * std::min(flow.share.part, 1.0)});
 }
 
+// From 0 to 1. On a short buffer, or on one of several hashed paths, a fast flow meets an empty queue by chance, and
+// would overflow the buffer if it took that for room.
+double RateLaw::wariness() const {
+  return std::max(short_buffer_.tightness(), peak() > kFastLink ? noise_.hashed() : 0);
+}
+
 // An empty queue does not say how much room there is, so the flow asks for more and more: quickly up to its peak, and
 // slowly beyond.
-double RateLaw::growth_while_empty(double target, double trips) {
+double RateLaw::growth_while_empty(const FlowSample& flow, double target, double trips) {
   if (queue_ >= params_.empty_queue * target) {
     empty_trips_ = broken(empty_trips_, trips);
-    is_starting_ &= queue_ < target;
+    // A host that wakes delays a packet by more than a burst's first targets. On a long path, a start that ended there
+    // would leave the flow slow for many short bursts.
+    is_starting_ &= queue_ < std::max(target, age_ < kStartTrips ? reach() : 0);
     return 0;
   }
-  empty_trips_ += trips;
-  return is_starting_ ? 1 : std::min(std::clamp(peak() / share_ - 1, 0.05 * empty_trips_, 0.4 * empty_trips_), 1.0);
+  empty_trips_ += is_patient(flow) ? kPatientGrowth * trips : trips;
+  const double toward_peak = std::clamp(peak() / share_ - 1, 0.05 * empty_trips_, 0.4 * empty_trips_);
+  return is_starting_ ? 1 : std::min(toward_peak, 1.0) * (1 - kWaryGrowth * wariness());
 }
 
 // What an outage has lost says nothing of the path that returns.
 void RateLaw::on_ack(const AckEvent& ack) {
   // Packets that were too large for the path were lost at any rate.
   if (count(ack.flow.packet) < packet_) losses_.acquit();
-  const double silence = to_seconds(ack.flow.now - heard_);
+  // Packets that have only waited in a queue were no outage.
+  const Duration queued = ack.timings.empty() ? Duration{} : ack.timings.back().both_ways;
+  const double silence = to_seconds(ack.flow.now - heard_ - queued);
   if (ack.flow.is_active && departures_.has_started() && silence > kOutage + 4 * (trip_ + packet_ / pace_) + bridge_) {
     begin(ack.flow, Duration{});
     counts_losses_from_ = ack.flow.now;
   }
-  if (!ack.timings.empty()) heard_ = ack.flow.now;
+  if (!ack.timings.empty() || std::ranges::count(ack.packets, Fate::delivered, &Outcome::fate) > 0)
+    heard_ = ack.flow.now;
   for (const PathEstimate& path : ack.timings) on_timing(ack.flow, path);
   for (const Outcome& packets : ack.packets) on_outcome(packets, ack.flow.now);
   if (has_price_ && ack.flow.is_active && !ack.timings.empty() && ack.timings.back().sent >= resumed_)
@@ -239,7 +279,8 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
   packet_ = count(flow.packet);
   departures_.on_pace(to_seconds(flow.now - resumed_), pace_);
 
-  const double lag = std::max(std::lerp(params_.lag, kHashedLag, noise_.hashed()) * trip_, 1.6 * kNicDelay);
+  const double lag = std::max(std::lerp(params_.lag, kHashedLag, noise_.hashed()) * trip_,
+                              1.6 * kNicDelay + kTightLag * short_buffer_.tightness());
   const Departures::Batch batch{.sent = to_seconds(path.sent - resumed_),
                                 .since_last = to_seconds(path.since_last_batch),
                                 .size = count(path.batch) >= packet_ / 2 && flow.shards == 1 ? count(path.batch) : 0,
@@ -269,6 +310,7 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
   recent_loss_ *= 1 - trips / params_.loss_trips;
   if (peak() == 0 && !losses_.policer() && is_sparse && noise_.queue() < level() / 2) recent_loss_ = 0;
   cut_ *= 1 - trips / params_.cut_trips;
+  short_buffer_.fade(Seconds(elapsed), trips / params_.cut_trips, losses_.top());
   grain_ = to_seconds(flow.grain);
   bridge_ = to_seconds(flow.reply_allowance) + params_.stall_in_noises * noise_.mean();
 
@@ -285,9 +327,12 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
                             .quiet_level = Seconds(quiet_level()),
                             .share = Rate::bytes_per_second(share_),
                             .peak = Rate::bytes_per_second(peak()),
+                            .loss_markup = losses_.policer() ? 1 : std::exp(cut_ / params_.steepness),
                             .trunks = flow.share.trunks,
                             .is_hashed = noise_.hashed() > 0});
   losses_.on_queue(Seconds(std::max(queue_, noise_.queue())), Seconds(level), Seconds(trip_), Seconds(elapsed));
+  // A fast flow hears of an overflow when the queue has gone. A policer is then only the shortest buffer.
+  if (peak() > kFastLink && share_ > kFastLink / 4) losses_.dismiss_policer();
   // A flow that has sent ahead hears of a newcomer late, and through a long trip. It makes room at once.
   if (is_uncontended_ && queue_ >= level / 2 && flow.now - contended_ > kAloneFor &&
       trip_ > 2 * (least_trip_ + level + to_seconds(path.both_ways)))
@@ -313,10 +358,11 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
     share_ = std::max(share_, std::min(most, undrained_));
 
   const double target = target_ = level * std::exp((log_weight() + std::log(link() / share_)) / params_.steepness);
-  const double aim = drain.is_draining() ? -kBelowEmpty * quiet_level() : target + shift(target);
+  const double aim = drain.is_draining() ? -kBelowEmpty * quiet_level()
+                                         : target + shift(flow, target) - kTightMargin * short_buffer_.tightness();
   const double predicted = departures_.predicted_queue(share_);
   const bool is_drained = drain.is_draining() || (price_ > params_.empty_queue * target && is_refilling);
-  const double growth = is_drained ? 0 : growth_while_empty(target, trips);
+  const double growth = is_drained ? 0 : growth_while_empty(flow, target, trips);
   const double change = is_starting_ && queue_ < level / 4
                             ? kFirstGrowth
                             : std::clamp((aim - predicted) * params_.loop_gain / (trip_ + lag) + growth, -0.8, 1.0);
@@ -324,6 +370,9 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
   const bool is_steady = !takes_turns_ && !is_uncontended_ && age_ >= kSteadyTrips;
   const double dither = is_steady ? kDither * (Random(flow.now.time_since_epoch().count()).uniform() - 0.5) : 0;
   pace_ = contested(std::min(makes_room ? limit_ / 2 : most, share_ * (1 + restrained(change) + dither)));
+  const Rate floor =
+      loss_floor_.on_timing(flow.now, Rate::bytes_per_second(pace_), Seconds(trip_), path.both_ways, part_);
+  if (!drain.is_draining()) pace_ = std::max(pace_, std::min(floor.bytes_per_second(), limit_));
   // On a short path a slow flow's probes are many round trips apart, so it would not see an incast end.
   if (has_lost_its_start() && trip_ < kShortTrip)
     pace_ = std::max(pace_, std::min(share_, kSparsestPace * packet_ / trip_));
@@ -331,19 +380,20 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
 
 // The queue is gone, so the flow whose turn it was has ended. This one opens again, as far as adds two levels to it.
 double RateLaw::reopening() const {
-  if (bare_trips_ < 0.5 || recent_loss_ > params_.heavy_loss || losses_.policer()) return 0;
+  if (bare_trips_ < 0.5 + kWaryTrips * wariness() || recent_loss_ > params_.heavy_loss || losses_.policer()) return 0;
   const double usual = usual_ > 0 ? usual_ : peak() > 0 ? peak() / 2 : packet_ / (8 * trip_);
   return usual * std::min(1.0, 2 * level() / trip_);
 }
 
 // A shift between flows leaves the queue as it is, so it may be faster than the queue's own moves. That rests on the
 // price, which takes some round trips to learn. A short burst that trusted its first one would swing the queue.
-double RateLaw::shift(double target) const {
+double RateLaw::shift(const FlowSample& flow, double target) const {
   const double gain = (params_.shift - 1) * std::min(1.0, age_ / (2 * params_.shift));
   // A price that the queue has left far behind holds no flow back, unless only a drain has emptied it.
   const double price = holds_price() ? price_ : std::min(price_, std::max(1.5 * queue_, target));
-  // A target that is short beside the round trip would move the shares by a few percent in each.
-  const double reach = std::min(kReachInTrips * (least_trip_ - kShortTrip), kLongestReach);
+  // A target that is short beside the round trip would move the shares by a few percent in each. Queues both
+  // ways make any path that long, and a bucket that can wait would be over before it had yielded.
+  const double reach = is_patient(flow) ? std::min(kReachInTrips * trip_, kLongestReach) : this->reach();
   const double most = std::max(target, reach);
   return std::clamp(gain * std::max(1.0, reach / std::max(target, price)) * (target - price), -most, most);
 }
@@ -358,13 +408,15 @@ double RateLaw::restrained(double growth) const {
   if (growth <= 0) return growth;
   growth /= 1 + std::pow(recent_loss_ / params_.heavy_loss, 2);
   if (!losses_.policer()) return growth;
-  return std::min(growth, losses_.policer()->growth(std::exp(urgency_), share_ / packet_, peak() / packet_));
+  return std::min(growth, losses_.policer()->growth(std::exp(urgency_), share_ / packet_));
 }
 
 // The part of a window that is lost is a price too, and all flows on the link pay the same.
 void RateLaw::on_outcome(const Outcome& packets, Time now) {
   if (packets.fate != Fate::delivered && packets.sent < counts_losses_from_) return;
   contest_.on_outcome(packets);
+  if (packets.fate != Fate::spurious)
+    loss_floor_.on_outcome(count(packets.size) / packet_, packets.fate == Fate::lost, packets.sent, now);
   switch (packets.fate) {
     case Fate::delivered:
       best_.on_received(count(packets.size));
@@ -387,6 +439,9 @@ void RateLaw::on_outcome(const Outcome& packets, Time now) {
       has_lost_ = true;
       empty_trips_ = bare_trips_ = 0;
       cut_ = std::min(cut_ + last_loss_, params_.max_cut);
+      if (peak() > kFastLink && window > kOverflowWindow * packet_ &&
+          recent_loss_ > params_.heavy_loss + kCableMargin * losses_.cable_loss())
+        short_buffer_.on_overflow(last_loss_, losses_.top());
       return;
     }
     case Fate::spurious:
@@ -411,22 +466,26 @@ ControllerStatus RateLaw::status() const {
 
 // The pace does the work. The window only stops a flow whose Acks have ceased.
 Allowance RateLaw::allowance(Time /*now*/) const {
-  const double span = params_.window_trips * contest_.slack() * trip_ + 3 * kNicDelay + grain_ / 2;
+  const double for_stalls = std::lerp(1.0, params_.unsteady_window, unsteadiness(params_, Seconds(noise_.mean())));
+  const double span =
+      params_.window_trips * std::max(contest_.slack(), for_stalls) * trip_ + 3 * kNicDelay + grain_ / 2;
   double window = std::max(pace_, share_) * span;
   // More may be queued behind the bytes that were small enough to go at once.
   if (!has_price_ && opening_ > 0 && is_measured_) window = std::min(window, std::max(1.2 * last_size_, peak() * span));
   const double best = std::max(peak(), share_);
+  // Parts of a bid whose bursts are too short to measure a peak all slow down together, and must hear of it in time.
+  const double unmeasured = peak() == 0 && burst_number_ > 1 && part_ < 1 ? std::min(limit_, kUnitRate) * part_ : 0;
+  const double probed = contest_.drain().is_draining() ? link() : std::max(best, unmeasured);
   // A shaper's bucket passes at any rate, and would keep a slow flow polling.
   const bool is_fast = (best_.sound() > 0 ? best_.sound() : best) > params_.fast_gbits * 1e9 / 8;
-  return {
-      .window = Bytes(1) * window + Bytes(1),
-      .rate = Rate::bytes_per_second(pace_),
-      .probe_interval = from_seconds(std::max(trip_ / 4, 12'800 / (contest_.drain().is_draining() ? link() : best))),
-      .is_uncontended = is_uncontended_,
-      .is_draining = true,  // The window may shut on packets that asked for no Ack.
-      .wants_polling = is_fast,
-      .bridge = has_price_ ? from_seconds(bridge_) : Duration{},
-      .buffer = is_fast ? kShortBuffer : Duration{}};
+  return {.window = Bytes(1) * window + Bytes(1),
+          .rate = Rate::bytes_per_second(pace_),
+          .probe_interval = from_seconds(std::max(trip_ / 4, 12'800 / probed)),
+          .is_uncontended = is_uncontended_,
+          .is_draining = true,  // The window may shut on packets that asked for no Ack.
+          .wants_polling = is_fast,
+          .bridge = has_price_ ? from_seconds(bridge_) : Duration{},
+          .buffer = is_fast ? kShortBuffer : Duration{}};
 }
 
 }  // namespace taketurns

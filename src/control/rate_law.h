@@ -4,9 +4,11 @@
 #include "control/controller.h"
 #include "control/departures.h"
 #include "control/last_burst.h"
+#include "control/loss_floor.h"
 #include "control/loss_gauge.h"
 #include "control/path_noise.h"
 #include "control/peak_rate.h"
+#include "control/short_buffer.h"
 
 namespace taketurns {
 
@@ -41,20 +43,23 @@ class RateLaw final : public Controller {
   double log_weight() const;
   double peak() const { return best_.get(); }
   double link() const;
+  double reach() const;
   double quiet_level() const;
   double level() const;
   double delay_of(const PathEstimate& path) const;
   bool holds_price() const;
+  bool is_patient(const FlowSample& flow) const;
   bool has_lost_its_start() const { return burst_number_ <= 1 && has_lost_ && !losses_.policer(); }
   void follow_departures(double elapsed, double lag);
   void measure_peak(const PathEstimate& path);
   double ceiling() const;
   double least_share(const FlowSample& flow) const;
   double reopening() const;
-  double shift(double target) const;
+  double shift(const FlowSample& flow, double target) const;
   double contested(double pace) const;
   double restrained(double growth) const;
-  double growth_while_empty(double target, double trips);
+  double wariness() const;
+  double growth_while_empty(const FlowSample& flow, double target, double trips);
 
   const Params& params_;
   // A modest opening favours the burst that came first, even at equal weights. So `fair` has none.
@@ -65,11 +70,13 @@ class RateLaw final : public Controller {
   Departures departures_;
   PathNoise noise_;
   LossGauge losses_;
+  LossFloor loss_floor_;
+  ShortBuffer short_buffer_;
   Contest contest_;
   double packet_ = 0;
   Time resumed_;
-  Time heard_;      // The latest timing, or the end of a pause.
-  Time contended_;  // The latest timing with a queue, or that too.
+  Time heard_;      // The latest timing or delivery, or the end of a pause.
+  Time contended_;  // The latest timing with a queue, or the end of a pause.
   Time makes_room_until_ = Time::min();
   Time counts_losses_from_ = Time::min();
   uint64_t burst_number_ = 0;

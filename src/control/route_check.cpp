@@ -9,6 +9,8 @@ namespace {
 constexpr int kReturns = 4;
 constexpr double kShortestAbsence = 0.4;
 constexpr double kLongestAbsence = 3;
+// A fast link's period counts as this long, since its flows keep up a queue for dozens of shorter ones.
+constexpr Seconds kLeastFastPeriod{0.018};
 // This part of the link more would lengthen any queue by a third.
 constexpr double kHigherRate = 0.25;
 
@@ -17,7 +19,7 @@ constexpr double kHigherRate = 0.25;
 std::optional<Seconds> RouteCheck::find_standing_delay(const LawView& law, double periods) {
   const Seconds tolerance = standing_ / 50 + law.quiet_level / 8;
   const bool is_long = standing_ > 1.2 * law.trunks * Drain::short_queue(law);
-  since_return_ += periods;
+  since_return_ += law.is_fast() ? std::min(periods, law.elapsed / kLeastFastPeriod) : periods;
   if (law.least < standing_ - tolerance || since_return_ > (is_long ? kLongestAbsence : 1)) {
     standing_ = law.least;
     since_return_ = returns_ = 0;

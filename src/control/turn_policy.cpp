@@ -33,6 +33,10 @@ constexpr double kFloorWait = 1;
 constexpr double kFloorPower = 5;
 // Its logarithm falls by this much along the burst, or a late one would end by starving the short ones.
 constexpr double kFloorSlope = 1;
+// A long burst has its floor all the time, and a short one only after its wait. So from this many seconds on the floor
+// has a limit, which falls to the second. A first burst's solo time may be only that of its share.
+constexpr double kLongSolo = 0.3;
+constexpr double kLongFloor = 2.2;
 // An opening is short, so it may meet a neighbour's weight at its peak. Its floor is this many times as high, and comes
 // so many solo times sooner.
 constexpr double kOpeningFloor = 2;
@@ -43,6 +47,11 @@ constexpr double kOpeningHaste = 0.3;
 constexpr double kLeadSlope = 22;
 constexpr double kFloorLeadSlope = 48;
 constexpr double kMostLead = 0.22;
+// A receiver may report on other work, such as an upload. So a flow that leads by this much after so many solo times
+// has its whole floor, until a burst has no such lead at this point. Reports cease at the very end.
+constexpr double kVainLead = 0.05;
+constexpr double kVainWait = 2.5;
+constexpr double kLastLeadAt = 0.95;
 // Of the lead that flows with parts of one bid usually have, this much does not count. It is a mean of so many acks.
 constexpr double kForgivenLead = 0.7;
 constexpr double kUsualLeadAcks = 10;
@@ -123,6 +132,10 @@ double floor_weight(const Position& at, double rest) {
          for_trunks(at.lost / (kBorneLack * (at.own + 0.25)), rest);
 }
 
+double most_floor(const Position& at) {
+  return std::max(kLongFloor, kMostFloor * std::exp(kFloorSlope / 2) * kLongSolo / at.solo.count());
+}
+
 }  // namespace
 
 // A job that is born beside others has measured only its share, so its floor would come late.
@@ -171,6 +184,7 @@ Share TurnPolicy::share_of(const Params& params, const BurstPart& part, const Fl
   if (present_.number != share.burst_number) {
     last_ = std::exchange(present_, {.number = share.burst_number});
     ++weighed_;
+    leads_in_vain_ &= last_.lead > kVainLead;
   }
   present_.lost = time_lost(*share.burst, share.burst->solo_time, flow);
   const double guess = rate_over_best(share.burst->fraction(), flow);
@@ -181,11 +195,17 @@ Share TurnPolicy::share_of(const Params& params, const BurstPart& part, const Fl
   const double duty = alone * (1 + last_.lost) / (1 + alone * last_.lost);
   // Between racks nearly every path has two trunks, so only further ones count.
   const double turn = turn_weight(at, kIncome / (duty * std::pow(std::max(1, flow.trunks - 1), kPathPower)), rest);
-  double weight = share.burst->overlapped ? kOverlappedPart * turn : turn + floor_weight(at, rest);
+  const double floor = weighed_ > 1 ? std::min(floor_weight(at, rest), rest * most_floor(at)) : floor_weight(at, rest);
+  double weight = share.burst->overlapped ? kOverlappedPart * turn : turn + floor;
   present_.spent +=
       weight * std::max(0.0, (share.burst->age - std::exchange(present_.age, share.burst->age)) / at.solo);
   if (!share.burst->overlapped && sprints(at.done, at.lost, at.trip, flow)) weight += kSprintWeight * rest;
-  share.urgency = std::log(weight) - kLeadSlope * at.lead;
+  const double lead_slope = kLeadSlope * std::lerp(1.0, params.unsteady_lead, unsteadiness(params, flow.noise));
+  share.urgency = std::log(weight) - lead_slope * at.lead;
+  if (at.own < kLastLeadAt) present_.lead = at.lead;
+  leads_in_vain_ |= at.lead > kVainLead && present_.lost + at.own > kVainWait;
+  if (leads_in_vain_ && !share.burst->overlapped)
+    share.urgency = std::max(share.urgency, std::log(floor_weight(Position(*share.burst, flow, at.own, guess), rest)));
   // An opening has only a floor. With a short burst's turn too, each step of a follower would pass the leader.
   if (const auto opening = bursts_.opening()) {
     Position early(*opening, flow, opening->fraction(), guess);

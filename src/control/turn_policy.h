@@ -13,6 +13,7 @@ struct FlowFacts {
   int trunks = 1;  ///< The links between routers, where the flow may meet other jobs.
   Rate stated;     ///< Its NIC's rate, or zero if nobody states it.
   Seconds round_trip{};
+  Duration noise{};      ///< Of its path's delay.
   bool has_room = true;  ///< Its queue is short beside the buffer, and it has lost nothing lately.
 };
 
@@ -42,6 +43,7 @@ class TurnPolicy {
     uint64_t number = 0;
     Duration age{};
     double lost = 0;
+    double lead = 0;
     double spent = 0;  ///< The integral of its weight. It is the sum of all weights, if the best rate is the link's.
   };
 
@@ -54,6 +56,7 @@ class TurnPolicy {
   const BurstTracker& bursts_;
   const JobStanding& job_;
   double usual_lead_ = 0;
+  bool leads_in_vain_ = false;
   Sprint sprint_;
   uint64_t weighed_ = 0;  // How many bursts have had a size and a solo time.
   Record present_;

@@ -43,7 +43,7 @@ std::shared_ptr<const JobMembers> ProgressExchange::widest_job() const {
 // has sessions with them anyway.
 void ProgressExchange::ask() {
   due_ = context_.clock.now() + kNeedReviewed;
-  if (!context_.bursts.is_losing_time()) return;
+  if (!context_.bursts.needs_news()) return;
   const auto job = widest_job();
   due_ = job ? context_.clock.now() + context_.bursts.news_interval() : kNever;
   if (!job) return;

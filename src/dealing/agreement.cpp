@@ -11,7 +11,7 @@
 
 namespace taketurns {
 
-Attempts::Attempts(std::string_view stream) : stream_(extend_crc(0, std::as_bytes(std::span(stream)))) {}
+Attempts::Attempts(std::string_view stream) : stream_(crc_of(stream)) {}
 
 bool Attempts::is_due(uint64_t delivered) {
   const auto doublings = static_cast<int>(std::bit_width(delivered / kFirst.count()));

@@ -41,8 +41,10 @@ Section judge_end(std::string_view role, const End& end, const End& peer) {
   return section;
 }
 
-Section judge_direction(const End& from, const End& to) {
+Section judge_direction(std::string_view role, const End& from, const End& to) {
   Section section{fmt::format("From {} to {}", from.host.address, to.host.address), judge_paths(from)};
+  // Hosts at two sites can have the same private address.
+  if (from.host.address == to.host.address) section.title += fmt::format(", sent by the {} host", role);
   if (std::ranges::any_of(from.outbound.ports, &Port::answered)) {
     std::ranges::move(judge_load(from), std::back_inserter(section.findings));
     if (from.settings.own_class) section.findings.push_back(judge_class(from));
@@ -66,7 +68,7 @@ std::string setting(std::string_view name, std::string_view value) {
 std::vector<Section> judge(const Measurements& measurements) {
   const auto& [connecting, listening] = measurements;
   return {judge_end("connecting", connecting, listening), judge_end("listening", listening, connecting),
-          judge_direction(connecting, listening), judge_direction(listening, connecting)};
+          judge_direction("connecting", connecting, listening), judge_direction("listening", listening, connecting)};
 }
 
 int count(const std::vector<Section>& sections, Verdict verdict) {

@@ -44,7 +44,8 @@ std::unique_ptr<Link> connect(const Options& options) {
   }
   std::string text = "none of the name's addresses answered in its turns:";
   for (const std::optional<Error>& cause : causes) text += std::string("\n  ") + cause.value().what();
-  throw Error(std::ranges::any_of(causes, may_answer) ? ErrorCode::peer_silent : ErrorCode::system, text);
+  if (std::ranges::any_of(causes, may_answer)) throw KeyInDoubt(text);
+  throw Error(ErrorCode::system, text);
 }
 
 Direction measure_direction(Conversation& conversation, const Settings& settings) {

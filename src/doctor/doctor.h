@@ -5,6 +5,7 @@
 
 #include "doctor/measurements.h"
 #include "taketurns/address.h"
+#include "taketurns/error.h"
 #include "taketurns/key.h"
 #include "taketurns/settings.h"
 
@@ -19,6 +20,11 @@ struct Options {
   Duration timeout = std::chrono::seconds(30);  ///< For the other end to appear.
   bool allows_load = true;  ///< Whether the path may be overloaded briefly, to find its rate and buffer.
   std::function<void(const std::string&)> on_warning;
+};
+
+/// An Error(peer_silent) that another key could explain.
+struct KeyInDoubt : Error {
+  explicit KeyInDoubt(const std::string& cause) : Error(ErrorCode::peer_silent, cause) {}
 };
 
 /// Both ends return the same. Throws Error(peer_silent), Error(incompatible), Error(system) or Error(invalid_argument).

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "crypto/system_crypto.h"
+#include "doctor/doctor.h"
 #include "wire/tlv.h"
 
 namespace taketurns::doctor {
@@ -79,12 +80,13 @@ void Link::connect(const Address& to, Duration timeout) {
   const std::string there = to_string(to);
   if (challenged) throw silent(fmt::format("{} answered, but the handshake did not finish", there));
   if (last_refused_ > now() - kRefusalLife) {
-    throw silent(
+    // A listener with another key may have given up meanwhile.
+    throw KeyInDoubt(
         fmt::format("{} reports that the port is closed. Start `taketurns doctor --listen` there; if it "
                     "runs, that host's firewall rejects UDP",
                     there));
   }
-  throw silent(
+  throw KeyInDoubt(
       fmt::format("{} did not answer within {}. The host is down, UDP is blocked, or the keys differ; the "
                   "listening doctor says whether any packet reached it",
                   there, to_string(timeout)));
@@ -107,8 +109,8 @@ Incoming Link::accept(Duration timeout, const Warn& warn) {
   }
   if (callers.with_other_release) throw other_release(*callers.with_other_release);
   if (callers.with_other_key) {
-    throw silent(fmt::format("packets came from {}, but with another key, or from another command than `doctor`",
-                             to_string(*callers.with_other_key)));
+    throw KeyInDoubt(fmt::format("packets came from {}, but with another key, or from another command than `doctor`",
+                                 to_string(*callers.with_other_key)));
   }
   throw silent(
       fmt::format("no doctor reached {} within {}. Start `taketurns doctor --to` on the other host; if it "

@@ -12,7 +12,7 @@ namespace {
 
 // Streams of one name to different workers count their attempts apart.
 std::string folder_of_end(std::string_view stream, std::string_view role, const StreamOptions& options) {
-  const uint64_t receiver = extend_crc(0, std::as_bytes(std::span(options.receiver_name)));
+  const uint64_t receiver = crc_of(options.receiver_name);
   return std::filesystem::absolute(options.attempts_folder) /
          CursorFile::name_for(stream, fmt::format("{:x}.{}", receiver, role));
 }

@@ -14,6 +14,8 @@ inline constexpr uint64_t kFingerprintLimit = uint64_t{1} << 52;
 inline uint64_t extend_crc(uint64_t crc, ByteSpan bytes) {
   return lzma_crc64(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(), crc);
 }
+/// It is the same in every release, so it may be stored.
+inline uint64_t crc_of(std::string_view text) { return extend_crc(0, std::as_bytes(std::span(text))); }
 
 /// The function behind one stream's Cursor::digest.
 struct Digest {

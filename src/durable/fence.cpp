@@ -46,9 +46,7 @@ bool follows_holder(const Credentials& end, const Credentials& peer) {
 }  // namespace
 
 Fence::Fence(uint64_t incarnation, const StreamOptions& options, const Clock& clock)
-    : clock_(clock),
-      receiver_name_(extend_crc(0, std::as_bytes(std::span(options.receiver_name)))),
-      own_{.incarnation = incarnation} {}
+    : clock_(clock), receiver_name_(crc_of(options.receiver_name)), own_{.incarnation = incarnation} {}
 
 void Fence::resume(const SavedState& saved, const Disk& disk, const StreamOptions& options, bool grants_leases) {
   grants_leases_ = grants_leases;

@@ -1,7 +1,5 @@
 #include "durable/source_checks.h"
 
-#include <algorithm>
-
 namespace taketurns {
 
 std::vector<SourceChecks::Stage*> SourceChecks::unpassed(const Awaited::key_type& bytes) {

@@ -20,7 +20,7 @@ static_assert(kBodyOffset + 2 * kMaxLengthSize + kMaxStateSize + StateCopy::kMax
 
 // It covers the file's name too, so that one stream's file is not accepted for another stream.
 uint64_t header_checksum(std::string_view file, ByteSpan block) {
-  const uint64_t of_name = extend_crc(0, std::as_bytes(std::span(file)));
+  const uint64_t of_name = crc_of(file);
   return extend_crc(of_name, block.first(StateCopy::kHeaderSize).subspan(kChecksumSize));
 }
 

@@ -35,10 +35,6 @@ class Deliveries {
   void start();
   /// If `delivery` is the last reference, it is also destroyed on the thread.
   void add(std::shared_ptr<Delivery> delivery) noexcept;
-  void post(std::function<void()> action) {
-    start();
-    add(std::make_shared<Delivery>(std::move(action)));
-  }
 
   /// These four return stand-ins that the core may call and destroy anywhere, while the originals are called and
   /// destroyed on the thread.

@@ -4,12 +4,12 @@
 
 #include "base/despite_exceptions.h"
 #include "base/variables.h"
+#include "base/wildcard.h"
 #include "durable/digest.h"
 #include "group/endpoint_state.h"
 #include "group/host_id.h"
 #include "group/process_record.h"
 #include "membership/public_member.h"
-#include "membership/unreachable.h"
 #include "sockets/route.h"
 #include "sockets/socket_address.h"
 #include "taketurns/environment.h"
@@ -31,7 +31,7 @@ constexpr Duration kTimeToLocate = 1s;
 /// Zero if the interface states none, as in most virtual machines. Loopback needs no cautious start.
 Rate stated_rate(const EndpointOptions& options) {
   if (options.settings.nic_rate > Rate()) return options.settings.nic_rate;
-  if (collective::is_loopback(options.listen)) return kUnknownNicRate;
+  if (is_loopback(options.listen)) return kUnknownNicRate;
   if (!chosen_interfaces(options.interfaces, options.listen).empty()) return {};  // Each NIC has its own.
   const Rate rate = nic_rate_at(options.listen);
   return rate == kUnknownNicRate ? Rate() : rate;
@@ -53,7 +53,7 @@ int wanted_shards(const GroupEndpointOptions& options) {
 
 uint64_t site_id_of(const GroupEndpointOptions& options) {
   const std::string_view name = options.site.empty() ? variable("TAKETURNS_SITE") : options.site;
-  return name.empty() ? 0 : extend_crc(0, std::as_bytes(std::span(name))) | 1;
+  return name.empty() ? 0 : crc_of(name) | 1;
 }
 
 /// Describes the exception that is being handled.
@@ -75,7 +75,7 @@ void catch_up(collective::GroupState& group) {
 // The address is looked for first, since a host may be set to let any address be bound.
 bool is_free_port_of_this_host(const Address& address) {
   const auto has_it = [&](const auto& entry) { return entry.second.host == address.host; };
-  if (!collective::is_loopback(address) && std::ranges::none_of(interface_addresses(), has_it)) return false;
+  if (!is_loopback(address) && std::ranges::none_of(interface_addresses(), has_it)) return false;
   return despite_exceptions([&] { const UdpSocket taken(address, {.is_private = true}); });
 }
 

@@ -33,7 +33,7 @@ uint64_t host_id() {
   std::error_code unreadable;
   const std::string space = std::filesystem::read_symlink("/proc/thread-self/ns/net", unreadable);
   const std::string text = fmt::format("{} {} {}", boot, space, geteuid());
-  return extend_crc(extend_crc(0, std::as_bytes(std::span(text))), oldest_hardware_address()) | 1;
+  return extend_crc(crc_of(text), oldest_hardware_address()) | 1;
 }
 
 }  // namespace taketurns::collective

@@ -7,10 +7,8 @@ namespace taketurns::collective {
 namespace {
 
 struct ProcessRecord {
-  ProcessRecord() { make_system_crypto()->randomize(std::as_writable_bytes(std::span(&last_id, 1))); }
-
   std::mutex mutex;
-  PeerId last_id = 0;
+  PeerId last_id = make_system_crypto()->random_number();
   std::map<decltype(Key::bytes), std::shared_ptr<SeriesArchive>>
       archives;  // By a derived key, since they outlast the job.
 };

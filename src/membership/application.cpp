@@ -4,8 +4,8 @@
 
 #include <utility>
 
+#include "base/wildcard.h"
 #include "membership/public_member.h"
-#include "membership/unreachable.h"
 
 namespace taketurns::collective {
 namespace {

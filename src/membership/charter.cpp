@@ -7,7 +7,6 @@
 #include "durable/digest.h"
 #include "membership/control_message.h"
 #include "membership/directory.h"
-#include "membership/unreachable.h"
 
 namespace taketurns::collective {
 namespace {

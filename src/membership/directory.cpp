@@ -9,7 +9,6 @@
 #include "base/wildcard.h"
 #include "durable/digest.h"
 #include "membership/public_member.h"
-#include "membership/unreachable.h"
 
 namespace taketurns::collective {
 namespace {
@@ -22,7 +21,7 @@ constexpr Duration kTimeForAnAddress = 1s;
 
 Address identity_of_name(std::string_view host, uint16_t port) {
   Address identity{.host = {1}, .port = port};  // No host has an address in 100::/64.
-  const uint64_t checksum = extend_crc(0, std::as_bytes(std::span(host)));
+  const uint64_t checksum = crc_of(host);
   std::memcpy(&identity.host[sizeof checksum], &checksum, sizeof checksum);
   return identity;
 }

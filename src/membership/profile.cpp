@@ -1,7 +1,6 @@
 #include "membership/profile.h"
 
 #include "base/wildcard.h"
-#include "membership/unreachable.h"
 
 namespace taketurns::collective {
 

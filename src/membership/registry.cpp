@@ -1,7 +1,6 @@
 #include "membership/registry.h"
 
 #include "base/wildcard.h"
-#include "membership/unreachable.h"
 
 namespace taketurns::collective {
 namespace {

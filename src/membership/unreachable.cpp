@@ -2,17 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "base/wildcard.h"
+
 namespace taketurns::collective {
-
-bool is_loopback(const Address& address) {
-  return address.is_ipv4() ? address.host[12] == 127 : address.host == loopback_like(address).host;
-}
-
-Address loopback_like(const Address& address) {
-  Address ipv6{.port = address.port};
-  ipv6.host.back() = 1;
-  return address.is_ipv4() ? Address::ipv4(0x7f000001, address.port) : ipv6;
-}
 
 std::string likely_cause(const Address& own, const Address& peer, const std::optional<Address>& heard_from,
                          bool refused) {

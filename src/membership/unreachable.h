@@ -8,10 +8,6 @@
 
 namespace taketurns::collective {
 
-bool is_loopback(const Address& address);
-/// It has the same family and port.
-Address loopback_like(const Address& address);
-
 /// `heard_from` is where the peer's own packets came from, if any did. `refused` is whether its port seems closed.
 std::string likely_cause(const Address& own, const Address& peer, const std::optional<Address>& heard_from,
                          bool refused);

@@ -24,8 +24,7 @@ uint64_t read_boot() {
     return std::uniform_int_distribution<uint64_t>(1)(device);
   }
   // A time namespace shifts the time since boot.
-  const std::string name = id + read_text("/proc/self/timens_offsets");
-  return extend_crc(0, std::as_bytes(std::span(name))) | 1;
+  return crc_of(id + read_text("/proc/self/timens_offsets")) | 1;
 }
 
 Duration time_since_boot() {

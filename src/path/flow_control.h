@@ -60,6 +60,8 @@ class FlowControl {
   void on_receiver_overflow();
   /// Call this when the flow has gained or lost a NIC. The rate must be above zero.
   void set_nic_rate(Rate rate) { controller_->on_nic_rate(nic_rate_ = rate); }
+  /// Forgets what the law has learned, since the flow now takes another way.
+  void start_afresh();
 
   const PathDelay& path() const { return path_; }
   Rate nic_rate() const { return nic_rate_; }
@@ -70,6 +72,7 @@ class FlowControl {
   void describe(FlowStatistics& statistics) const;
 
  private:
+  std::unique_ptr<Controller> make_controller() const;
   /// Whether the flow counts toward the JointRate.
   bool is_joint() const;
   void set_joint_part(double part);
@@ -92,6 +95,7 @@ class FlowControl {
   Context& context_;
   Rate nic_rate_;
   const bool rate_is_stated_;  // By the settings, or by a hardware driver.
+  const bool has_own_class_;
   const int trunks_;
   const BurstPart& part_;
   FlowPart whole_;  // The controller deals with the whole flow, and `allowance_` is this session's part.
@@ -108,6 +112,7 @@ class FlowControl {
   double joint_part_ = 0;  // It is zero unless the flow is joint and has data to send.
   Bytes most_backlog_;     // Since that was last zero.
   bool is_paced_ = true;
+  Time started_ = Time::min();  // The present controller has sent what is later.
   Time last_received_;
   Time last_lost_ = Time::min();
   Time spreads_window_until_ = Time::min();

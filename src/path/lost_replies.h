@@ -23,6 +23,7 @@ class LostReplies {
     began_before_ = std::exchange(begins_, next_);
     return std::exchange(missing_before_, std::exchange(missing_, 0)) > 0;
   }
+  PacketNumber next() const { return next_; }
 
  private:
   static constexpr Duration kPeriod = std::chrono::milliseconds(100);

@@ -62,12 +62,17 @@ void RailBalance::suggest_shares(std::span<const Usable> rails) {
   }
 }
 
-void RailBalance::use(std::span<const Usable> rails) {
+double RailBalance::use(std::span<const Usable> rails) {
   loads_.resize(std::max<size_t>(loads_.size(), std::ranges::max(rails, {}, &Usable::rail).rail + 1));
+  double kept = 1;
   for (const RailIndex rail : in_use_) {
     Load& load = loads_[rail];
     load.last_share = std::exchange(load.share, 0);
-    if (std::ranges::count(rails, rail, &Usable::rail) > 0) load.share = load.last_share / load.stated;
+    if (std::ranges::count(rails, rail, &Usable::rail) > 0) {
+      load.share = load.last_share / load.stated;
+    } else {
+      kept -= load.last_share;
+    }
   }
   suggest_shares(rails);
   in_use_.clear();
@@ -83,6 +88,7 @@ void RailBalance::use(std::span<const Usable> rails) {
     }
   }
   normalize();
+  return kept;
 }
 
 bool RailBalance::is_marginal(RailIndex rail) const {

@@ -19,7 +19,8 @@ class RailBalance {
   };
 
   /// Replaces the rails in use, of which there is at least one. Those that stay keep their proportions.
-  void use(std::span<const Usable> rails);
+  /// Returns the part of the data that they carried, which is 1 at the first call.
+  double use(std::span<const Usable> rails);
   /// The rail has lost its data although it passes probes. When it is next used, it gets half of its last share.
   void distrust(RailIndex rail) { loads_[rail].is_distrusted = true; }
   /// Whether the rail carries next to nothing. Its delays and losses then say little of the flow's way.

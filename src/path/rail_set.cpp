@@ -33,6 +33,8 @@ constexpr int kMissedToLog = 4;
 constexpr Duration kTimeToResolve = 3s;
 // A rail that fails again this soon is probably too slow for its share, and gets less when it is next taken up.
 constexpr Duration kProbation = std::chrono::milliseconds(250);
+// The law follows a link that keeps this part of its rate. With less, it would take its own flood for other traffic.
+constexpr double kLeastKept = 0.4;
 
 }  // namespace
 
@@ -178,12 +180,13 @@ void RailSet::choose_rails() {
   }
   total = std::max(total, fastest_);
   if (members_[control_].state != State::working) control_ = in_use_.front();
-  balance_.use(usable);
+  const double kept = balance_.use(usable);
   for (const RailIndex rail : in_use_) ports(rail).set_part(static_cast<int>(in_use_.size() / nics_.count()));
   const bool is_unknown = fastest_ == kUnknownNicRate && context_.settings.nic_rate == Rate() &&
                           context_.nics.rate(members_[control_].rail.nic) != kUnknownNicRate;
   if (is_unknown) total = kUnknownNicRate;
   if (std::exchange(rate_, total) != total) owner_.on_nic_rate(total);
+  if (kept < kLeastKept) owner_.on_data_moved();
 }
 
 void RailSet::take_up(RailIndex rail, PortIndex port) {

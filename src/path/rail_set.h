@@ -35,6 +35,8 @@ class RailSet {
     virtual Duration reply_time() const = 0;
     /// The NICs in use have this rate together.
     virtual void on_nic_rate(Rate rate) = 0;
+    /// The rails that carried most of the data are out of use, so what the flow knows of its rate no longer holds.
+    virtual void on_data_moved() = 0;
     /// Frames now take another rail, since the last has been unanswered from `since` on.
     virtual void on_control_moved(Time since) = 0;
   };

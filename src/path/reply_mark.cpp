@@ -18,9 +18,8 @@ constexpr int kTellingLead = MarkTrial::kPairs * 3 / 4;
 }  // namespace
 
 std::optional<MarkTrial> ReplyMark::on_reply(PacketNumber number, Time now) {
+  const bool follows_a_gap = number > lost_replies_.next();
   has_lost_replies_ |= lost_replies_.on_reply(number, now);
-  const bool follows_a_gap = number > next_reply_;
-  next_reply_ = std::max(next_reply_, number + 1);
   if (silence_at_trial_ > Duration{}) next_trial_ = now + kTrialInterval;  // This may be an echo of that trial.
   silence_at_trial_ = {};
   if (!has_lost_replies_ || !follows_a_gap || now < next_trial_) return std::nullopt;

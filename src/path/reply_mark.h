@@ -22,7 +22,6 @@ class ReplyMark {
 
   LostReplies lost_replies_;
   bool has_lost_replies_ = false;
-  PacketNumber next_reply_ = 0;
   Time next_trial_ = Time::min();
   Duration silence_at_trial_{};
   uint32_t trial_ = MarkTrial::kFailed;

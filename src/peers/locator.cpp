@@ -13,11 +13,9 @@ constexpr Duration kTimeForBetter = std::chrono::milliseconds(300);
 /// An endpoint may answer before it has been told its name. That stretches the patience by up to this factor.
 constexpr int kMaxPatiences = 10;
 
-uint64_t id_of_name(std::string_view name) { return extend_crc(0, std::as_bytes(std::span(name))); }
-
 }  // namespace
 
-void Locator::answer_to(std::string_view name) { names_.insert(id_of_name(name)); }
+void Locator::answer_to(std::string_view name) { names_.insert(crc_of(name)); }
 
 void Locator::locate(Search search) {
   const Time now = core_.awake();
@@ -38,7 +36,7 @@ Blob Locator::on_note(const Address& from, bool is_reply, ByteSpan note) {
   if (!read) return {};
   if (!is_reply) return note_with({read->name, names_.contains(read->name), from});
   for (Running& search : searches_) {
-    if (id_of_name(search.name) == read->name) on_answer(search, from, *read);
+    if (crc_of(search.name) == read->name) on_answer(search, from, *read);
   }
   return {};
 }
@@ -70,7 +68,7 @@ void Locator::review() {
     }
     if (asks) {
       for (const Address& candidate : search->candidates)
-        core_.send_note(candidate, search->key, note_with({id_of_name(search->name)}));
+        core_.send_note(candidate, search->key, note_with({crc_of(search->name)}));
     }
     timer_.fire_by(std::min(search++->ends, next_round_));
   }

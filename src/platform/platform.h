@@ -140,6 +140,11 @@ class Crypto {
   /// A keyed pseudo-random function, for handshake tags and key derivation.
   virtual Secret authenticate(const Secret& key, ByteSpan message) = 0;
   virtual void randomize(std::span<std::byte> bytes) = 0;
+  uint64_t random_number() {
+    uint64_t number = 0;
+    randomize(std::as_writable_bytes(std::span(&number, 1)));
+    return number;
+  }
   /// Any lane may call these two. The second joins the digests of two runs of bytes, of which the later began at zero.
   virtual uint64_t extend_digest(uint64_t digest, ByteSpan bytes) = 0;
   virtual uint64_t join_digests(uint64_t first, uint64_t second, uint64_t second_length) = 0;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/wildcard.h"
+#include "os/descriptor.h"
 #include "taketurns/address.h"
 
 namespace taketurns {
@@ -24,6 +25,11 @@ struct SocketAddress {
   sockaddr_in6 storage{};
   socklen_t length = sizeof storage;
 };
+
+/// Returns false, with errno set, if the kernel refuses it.
+bool set_option(const Descriptor& socket, int level, int option, const auto& value) {
+  return setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
+}
 
 /// `address` is of AF_INET or AF_INET6.
 Address to_address(const sockaddr* address);

@@ -38,10 +38,6 @@ bool is_spare(int descriptor) {
          static_cast<rlim_t>(descriptor) < limit.rlim_cur - std::min(limit.rlim_cur / 2, kReservedDescriptors);
 }
 
-bool set_option(const Descriptor& socket, int level, int option, int value) {
-  return setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
-}
-
 int buffer_size(const Descriptor& socket, int option) {
   int size = 0;
   socklen_t length = sizeof size;

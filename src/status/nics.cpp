@@ -1,7 +1,6 @@
 // Hosts whose flows are slower, or lose more, than the rest of their job's.
 #include <fmt/format.h>
 
-#include <cmath>
 #include <map>
 #include <set>
 

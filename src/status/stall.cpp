@@ -1,7 +1,6 @@
 // Whom a job waits for now.
 #include <fmt/format.h>
 
-#include <cmath>
 #include <map>
 #include <set>
 

@@ -1,7 +1,5 @@
 #include "stream/burst_account.h"
 
-#include <utility>
-
 #include "base/despite_exceptions.h"
 
 namespace taketurns {

@@ -7,7 +7,7 @@
 namespace taketurns {
 
 uint64_t Outbox::checksum_of_version(std::string_view version) {
-  return version.empty() ? 0 : extend_crc(0, std::as_bytes(std::span(version))) | uint64_t{1} << 63;
+  return version.empty() ? 0 : crc_of(version) | uint64_t{1} << 63;
 }
 
 void Outbox::check_source_before(const Cursor& place) {

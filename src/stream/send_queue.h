@@ -42,7 +42,6 @@ class SendQueue {
     return has_unsent() && !is_digesting() && !known_.lets_pass(at(next_.message).end.bytes);
   }
   KnownPrefix& known_prefix() { return known_; }
-  const KnownPrefix& known_prefix() const { return known_; }
 
   void push(Payload payload, bool is_end);
   void reset(const Cursor& start);

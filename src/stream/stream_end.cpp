@@ -16,9 +16,7 @@ constexpr std::string_view kUnproven =
 static_assert(kUnproven.size() <= Reset::kMaxReason);
 
 Fence open_fence(Context& context, const Durability* durability, const StreamOptions& options, bool is_sender) {
-  uint64_t incarnation = 0;
-  context.platform.crypto.randomize(std::as_writable_bytes(std::span(&incarnation, 1)));
-  Fence fence(incarnation | 1, options, context.clock);
+  Fence fence(context.platform.crypto.random_number() | 1, options, context.clock);
   if (durability != nullptr) fence.resume(durability->ledger.saved(), context.disk, options, is_sender);
   return fence;
 }

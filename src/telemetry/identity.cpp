@@ -7,10 +7,10 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <charconv>
 #include <climits>
 #include <random>
 
+#include "base/text.h"
 #include "base/variables.h"
 #include "os/boot.h"
 
@@ -38,10 +38,8 @@ constexpr Launcher kLaunchers[] = {{"RANK", "WORLD_SIZE"},
 
 int number_in(const char* name) {
   constexpr int kMaxRank = 1 << 30;
-  const Text text = variable(name);
-  int number = -1;
-  const char* const stop = std::from_chars(text.begin(), text.end(), number).ptr;
-  return stop == text.end() && number >= 0 && number <= kMaxRank ? number : -1;
+  const int number = parse_number<int>(variable(name)).value_or(-1);
+  return number >= 0 && number <= kMaxRank ? number : -1;
 }
 
 /// The pods of a job have its name, followed by a role, an index or a random part: gpt-worker-3, or gpt-3-x7k2p.

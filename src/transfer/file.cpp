@@ -41,8 +41,6 @@ uint64_t extend_digest(DigestKind kind, uint64_t digest, ByteSpan bytes) {
   return kind == DigestKind::crc64 ? extend_crc(digest, bytes) : crypto->extend_digest(digest, bytes);
 }
 
-uint64_t checksum(std::string_view text) { return extend_crc(0, std::as_bytes(std::span(text))); }
-
 File::File(const std::filesystem::path& path, int flags, mode_t mode) : name_(path.string()) {
   const auto open = [&](int more) {
     return Descriptor(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC | more, mode)));

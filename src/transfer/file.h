@@ -22,9 +22,6 @@ DigestKind digest_kind_of(const Stream& stream);
 /// Continues a digest as Cursor::digest does. Any thread may call it.
 uint64_t extend_digest(DigestKind kind, uint64_t digest, ByteSpan bytes);
 
-/// A checksum of a path or the like, which is the same in every release.
-uint64_t checksum(std::string_view text);
-
 struct FileRange {
   uint64_t end() const { return offset + size; }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "durable/digest.h"
 #include "transfer/disk_watchdog.h"
 
 namespace taketurns::transfer {
@@ -58,7 +59,7 @@ File OutputClaim::open(const std::filesystem::path& path) const {
 
 OutputClaim::Record OutputClaim::record_for(uint64_t start) const {
   Record record{start};
-  for (const std::string& trait : traits_) record.push_back(checksum(fmt::format("{} {}", start, trait)));
+  for (const std::string& trait : traits_) record.push_back(crc_of(fmt::format("{} {}", start, trait)));
   return record;
 }
 

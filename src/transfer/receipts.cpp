@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "durable/digest.h"
 #include "transfer/disk_watchdog.h"
 #include "wire/codec.h"
 
@@ -17,7 +18,7 @@ std::string to_bytes(const Receipt& receipt) {
   std::string bytes(receipt.file.native().size() + kRoomForNumbers, '\0');
   Encoder output(std::as_writable_bytes(std::span(bytes)));
   output(receipt.contents.size, receipt.contents.digest, receipt.first_saved, std::string_view(receipt.file.native()));
-  output(checksum({bytes.data(), output.size()}));
+  output(crc_of({bytes.data(), output.size()}));
   bytes.resize(output.size());
   return bytes;
 }
@@ -30,7 +31,7 @@ std::optional<Receipt> parse_receipt(std::string_view bytes) {
   bytes.remove_suffix(input.rest().size());
   uint64_t saved_checksum = 0;
   input(saved_checksum);
-  if (!input.ok() || file.empty() || saved_checksum != checksum(bytes)) return std::nullopt;
+  if (!input.ok() || file.empty() || saved_checksum != crc_of(bytes)) return std::nullopt;
   receipt.file = file;
   return receipt;
 }

@@ -8,7 +8,6 @@
 
 #include "base/host_and_port.h"
 #include "base/wildcard.h"
-#include "membership/unreachable.h"
 #include "sockets/host_nics.h"
 #include "sockets/route.h"
 #include "sockets/socket_address.h"
@@ -203,7 +202,7 @@ GroupEndpointOptions endpoint_options(const Options& options, const std::string&
   const std::string text = with_port(address, 1);
   const Address own = Address::resolve(text).with_port(0);
   const Address any = own.is_ipv4() ? Address::ipv4(0, 0) : Address();
-  const bool is_usable = is_on_this_host(own) && (!collective::is_loopback(own) || HostAndPort(text).address);
+  const bool is_usable = is_on_this_host(own) && (!is_loopback(own) || HostAndPort(text).address);
   GroupEndpointOptions place{{.listen = is_usable ? own : any,
                               .key = options.key.derive(kMeetingName),
                               .settings = options.job.settings,

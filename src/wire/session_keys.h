@@ -47,9 +47,8 @@ class LaneKeys {
   explicit LaneKeys(PacketKeys& serving) : serving_(serving) {}
 
   /// The serving thread calls this before it submits a task that uses them.
-  LaneKeys& ready_for(const Lanes& lanes) {
+  void ready_for(const Lanes& lanes) {
     while (std::ssize(others_) < lanes.count() - 1) others_.push_back(serving_.copy());
-    return *this;
   }
   PacketKeys& on(LaneIndex lane) { return lane == kServingLane ? serving_ : others_[lane - 1]; }
 

@@ -40,4 +40,4 @@ takes(80 hosts.nics hosts.trial hosts.trial_failures run_command.traffic_between
 takes(90 hosts.trial hosts.trial_failures)
 takes(60 independent.repeated-steps independent.routed-files independent.pytorch transfer.closing)
 takes(40 audit_command.audit_command transfer.batches kernel_fabric.kernel_fabric hosts.networks independent.files)
-takes(40 independent.generations independent.elastic)
+takes(40 independent.generations independent.elastic independent.attempts independent.site-flights)

@@ -1,7 +1,7 @@
 #!/bin/bash
 # O6: a program that loads Taketurns dies of SIGSEGV before main(), if some loaded object lies below the address that it
-# was linked for. Its load offset then wraps, and names_in() in libgcrypt.cpp guesses wrongly whether the loader has
-# added that offset. gVisor's vDSO is linked at the address used here. The control links the library at zero.
+# was linked for. Its load offset then wraps. gVisor's vDSO is linked at the address used here. The control links the
+# library at zero.
 . "$(dirname "$0")/../lib/processes.sh"
 base=0xffffffffff700000
 [ "${CONTROL:-0}" = 0 ] || base=0

@@ -1,7 +1,7 @@
 #!/bin/bash
 # C11: signal handlers work around a stream's calls. A timer's handler raises only while a flag is set, and the flag is
 # set only inside a try block, so in plain Python nothing can escape. Around send() the exception comes after the block.
-# Cause: postpone_signal_exception() runs the handler at the call's end and raises later. The control sets no timer.
+# The control sets no timer.
 . "$(dirname "$0")/../lib/jobs.sh"
 "$TAKETURNS" keygen >key || exit 2
 cat >job.py <<'J'

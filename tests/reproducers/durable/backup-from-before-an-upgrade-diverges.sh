@@ -1,8 +1,7 @@
 #!/bin/bash
 # O9, S7: a stream begins under release 0.2, and its CRC is replaced after the upgrade as docs/promises.md says. Its
 # receiver saves its own cursor, so it should resume from an old state folder. But with a backup from before the upgrade,
-# both ends fail with `diverged` although no byte differs. digest_kind_at() takes the cursor's fingerprint for a CRC,
-# since the old file says so and its place is another. CONTROL=1 restores a backup from after the upgrade.
+# both ends fail with `diverged` although no byte differs. CONTROL=1 restores a backup from after the upgrade.
 [ -x "${OLD_TAKETURNS:-}" ] || { echo "set OLD_TAKETURNS to the program in a build folder of release 0.2"; exit 2; }
 OLD_BUILD=$(dirname "$(realpath "$OLD_TAKETURNS")") exec "$(dirname "$0")/../lib/workers" <<'END'
 accept_new_peers()

@@ -1,9 +1,9 @@
 #!/bin/bash
 # O9, S3, S7: a stream is opened under release 0.2, and has the fingerprint after the upgrade: in "empty" it had no bytes,
 # and otherwise its CRC is replaced as docs/promises.md says. The receiver saves its own cursor. Both state folders are
-# restored from a backup of before the upgrade, or one is restored and the other lost. The sender repeats the same
-# bytes from the start, and both ends fail with `diverged`, since the receiver takes its fingerprint for a CRC
-# (digest_kind_at, Inbox::follow_digest_kind). CONTROL=1 restores backups from after the upgrade.
+# restored from a backup of before the upgrade, or one is restored and the other lost. The sender repeats the same bytes
+# from the start, and both ends fail with `diverged`, since the receiver takes its fingerprint for a CRC. CONTROL=1
+# restores backups from after the upgrade.
 [ -x "${OLD_TAKETURNS:-}" ] || { echo "set OLD_TAKETURNS to the program in a build folder of release 0.2"; exit 2; }
 OLD_BUILD=$(dirname "$(realpath "$OLD_TAKETURNS")") exec "$(dirname "$0")/../lib/workers" <<'END'
 accept_new_peers()

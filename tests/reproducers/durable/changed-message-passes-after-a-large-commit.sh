@@ -1,8 +1,7 @@
 #!/bin/bash
 # S7: "After a seek back, each of the last 8,192 messages is checked before it is sent again." 1,000 messages are
 # committed at once. The receiver loses its state, and the restarted sender repeats them with a flush after each, but its
-# first message has changed. That one is handed over and acknowledged: a save keeps a sample of 144 places
-# (CursorFile::move_unwritten_to_page), and a flush skipped the gaps. The control commits every 100 messages.
+# first message has changed. That one is handed over and acknowledged. The control commits every 100 messages.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import sys, taketurns as tt

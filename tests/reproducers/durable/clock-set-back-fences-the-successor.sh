@@ -1,8 +1,8 @@
 #!/bin/bash
 # S4, S5: both ends are killed. The receiver comes back with an empty disk, and is paused for 0.5 s while it waits. The
 # seekable sender comes back after 5 s with a wall clock that is 5 s behind, as on a host that restores the time of its
-# last shutdown. It takes the only living receiver for older than the dead one, and fails it with `fenced`
-# (Fence::recall_holder). The control leaves the clock alone.
+# last shutdown. It takes the only living receiver for older than the dead one, and fails it with `fenced`. The control
+# leaves the clock alone.
 . "$(dirname "$0")/../lib/releases.sh"
 cc -shared -fPIC -o behind.so -x c - <<'C' || exit 2
 #include <sys/syscall.h>

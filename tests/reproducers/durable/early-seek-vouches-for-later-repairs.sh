@@ -1,7 +1,6 @@
 #!/bin/bash
 # S7: a sender answers one ordinary seek after a restart, and goes on for 20,000 messages. Later its source changes, and
-# the receiver loses its state. The changed message is handed over and acknowledged: Outbox::is_source_proven_ was set by
-# that early seek, at message 10, and is never cleared, so every gap is skipped. The control has no early seek.
+# the receiver loses its state. The changed message is handed over and acknowledged. The control has no early seek.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import sys, taketurns as tt

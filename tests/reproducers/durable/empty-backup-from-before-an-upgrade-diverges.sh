@@ -1,8 +1,8 @@
 #!/bin/bash
 # O9, S7: a stream is opened under release 0.2, and carries its first bytes after the upgrade, so its digest is the
 # fingerprint. The receiver saves its own cursor, and gets its state folder back from before the upgrade. The sender has
-# lost its state. digest_kind_at() takes that cursor for a CRC, although the old state has no bytes, and both ends fail
-# with `diverged`. CONTROL=1 restores a backup from after the upgrade.
+# lost its state. That cursor is taken for a CRC, although the old state has no bytes, and both ends fail with
+# `diverged`. CONTROL=1 restores a backup from after the upgrade.
 [ -x "${OLD_TAKETURNS:-}" ] || { echo "set OLD_TAKETURNS to the program in a build folder of release 0.2"; exit 2; }
 OLD_BUILD=$(dirname "$(realpath "$OLD_TAKETURNS")") exec "$(dirname "$0")/../lib/workers" <<'END'
 accept_new_peers()

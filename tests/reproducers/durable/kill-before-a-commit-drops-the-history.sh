@@ -1,8 +1,8 @@
 #!/bin/bash
 # S6 and O9: a receiver saves its cursor and then commits, as the manual says, and its job is killed between the two. The sender
-# returns with an empty disk, and repeats and flushes its steps. Inbox::trusts_history() drops the receiver's commits, since
-# the sender is not its last one. So the first flush fails with `aborted`, at this and every later try, although it is at one
-# of the last 8,192 commits. In the control the kill comes after the commit.
+# returns with an empty disk, and repeats and flushes its steps. The receiver drops its commits, since the sender is not
+# its last one. So the first flush fails with `aborted`, at this and every later try, although it is at one of the last
+# 8,192 commits. In the control the kill comes after the commit.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 accept_new_peers()
 one, two = Worker(A, "s"), Worker(B, "r")

@@ -1,8 +1,8 @@
 #!/bin/bash
 # S3, S7: a stream was open but empty under release 0.2, and carries its first bytes after the upgrade, so it has the
 # fingerprint. The receiver saves its own cursor, and its state folder is restored from a backup of before the upgrade.
-# That file's format turns both ends to the CRC (StreamEnd::digest_kind_), although the sender's state knows better, and
-# its repeated messages fail both ends with `diverged`. The control opens the stream on this build.
+# That file's format turns both ends to the CRC, although the sender's state knows better, and its repeated messages
+# fail both ends with `diverged`. The control opens the stream on this build.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import sys, taketurns as tt

@@ -1,8 +1,7 @@
 #!/bin/bash
 # S4, B1. Both ends of a durable stream with a timeout of 1 s are killed, and start again on their own disks. The first
-# to return is paused for 0.6 s before the other is up. The stream should resume, but fails with `peer_silent`:
-# Fence::must_wait_for_holder() makes every peer that has slept wait 1 s for the dead holder, whatever the timeouts and
-# although its disk has the latest epoch. CONTROL=1 leaves the pause out.
+# to return is paused for 0.6 s before the other is up. The stream should resume, but fails with `peer_silent`.
+# CONTROL=1 leaves the pause out.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 def start(role, name):
     if role == "sender":

@@ -1,8 +1,8 @@
 #!/bin/bash
 # S6: "The receiver can check at its current position and at its last 8,192 commits, also after a restart." It commits
-# each of 5,000 messages, faster than its disk saves. CursorFile::move_unwritten_to_page() then writes only a sample of
-# 144 places with each save. Both ends are killed. The sender starts again from an earlier checkpoint, and flushes
-# every 100 messages, which fails both ends with `aborted`. CONTROL=1 kills only the sender.
+# each of 5,000 messages, faster than its disk saves. Each save then holds only a sample of the places. Both ends are
+# killed. The sender starts again from an earlier checkpoint, and flushes every 100 messages, which fails both ends with
+# `aborted`. CONTROL=1 kills only the sender.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 OPTIONS = {"durable": 1, "timeout": 3}
 one, two = Worker(A, "s"), Worker(B, "r")

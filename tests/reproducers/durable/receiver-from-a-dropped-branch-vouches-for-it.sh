@@ -1,8 +1,8 @@
 #!/bin/bash
 # B1, S7 and O9: a job is rolled back to a checkpoint with its state folders, and goes on with other bytes. Later only the receiver's
-# state is restored, from the branch that was dropped, and it resumes at its application's cursor. The sender has the same identity
-# and no more acknowledged, so Inbox::trusts_history() keeps that branch's commits. A rerun with the right bytes fails with `diverged`,
-# and a flush of the dropped ones succeeds. In the control the receiver keeps its state.
+# state is restored, from the branch that was dropped, and it resumes at its application's cursor. The sender has the
+# same identity and no more acknowledged, so the receiver keeps that branch's commits. A rerun with the right bytes
+# fails with `diverged`, and a flush of the dropped ones succeeds. In the control the receiver keeps its state.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 accept_new_peers()
 def run_job(data, steps):

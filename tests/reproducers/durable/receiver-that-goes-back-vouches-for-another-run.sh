@@ -1,8 +1,9 @@
 #!/bin/bash
 # B1, S7 and O9: a seekable receiver's whole state folder is restored from an earlier and longer run, which carried other bytes. It
-# resumes at its application's cursor, which lies before that run's last commit. Inbox::has_handed_over_start() gives no verdict on
-# such a cursor, although the arrivals hold another digest for that very message. So a sender that has lost its state fails with
-# `diverged` for the right bytes, and its flush of the earlier run's bytes succeeds. In the control nothing is restored.
+# resumes at its application's cursor, which lies before that run's last commit. The receiver gives no verdict on such a
+# cursor, although the arrivals hold another digest for that very message. So a sender that has lost its state fails
+# with `diverged` for the right bytes, and its flush of the earlier run's bytes succeeds. In the control nothing is
+# restored.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 accept_new_peers()
 def run_job(data, steps):

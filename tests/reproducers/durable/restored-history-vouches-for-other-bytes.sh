@@ -1,8 +1,8 @@
 #!/bin/bash
 # B1, S7 and O9: a sender's state is restored from an earlier run of the job, which carried other bytes. The sender resumes
 # at its own saved cursor, one message beyond that state, so its history joins the two runs with no gap in the numbers.
-# CommitHistory::start_of_run_to() takes that for one run. A rerun with the earlier run's bytes then has its flush succeed,
-# although the receiver holds none of them. In the control nothing is restored.
+# The receiver takes that for one run. A rerun with the earlier run's bytes then has its flush succeed, although the
+# receiver holds none of them. In the control nothing is restored.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 accept_new_peers()
 def run_job(data, steps):

@@ -3,7 +3,7 @@
 # and otherwise its CRC is replaced as docs/promises.md says. Both applications save their cursors, and the sender's is a
 # little behind. The sender's state folder is restored from a backup of before the upgrade, and the receiver's is restored
 # too or lost. Both ends then fail with `diverged` over the same bytes, since the sender takes its application's
-# fingerprint for a CRC (digest_kind_at), and the receiver follows it. CONTROL=1 restores backups from after the upgrade.
+# fingerprint for a CRC, and the receiver follows it. CONTROL=1 restores backups from after the upgrade.
 [ -x "${OLD_TAKETURNS:-}" ] || { echo "set OLD_TAKETURNS to the program in a build folder of release 0.2"; exit 2; }
 OLD_BUILD=$(dirname "$(realpath "$OLD_TAKETURNS")") exec "$(dirname "$0")/../lib/workers" <<'END'
 accept_new_peers()

@@ -1,7 +1,8 @@
 #!/bin/bash
 # S6 and O9: a sender runs once with an empty disk, and then gets its backup back. The receiver, whose state is never touched, is
-# killed between its save and its commit. Inbox::trusts_history() takes acknowledged bytes under another identity as proof that the
-# receiver's own state is old, and drops its commits. So the rerun's first flush fails. In the control the kill comes after the commit.
+# killed between its save and its commit. The receiver takes acknowledged bytes under another identity as proof that its
+# own state is old, and drops its commits. So the rerun's first flush fails. In the control the kill comes after the
+# commit.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 accept_new_peers()
 def run_job(steps, resume_from, commits_last):

@@ -1,8 +1,8 @@
 #!/bin/bash
 # The changelog says that extend_digest matches the cursors of a stream from an earlier release while it is open. It
-# matches only the cursor at opening and that of the last seek (StreamEnd::show_digest). A receiver that checks each
-# message against `message.end`, which works under release 0.2, finds every intact message wrong after the upgrade. The
-# control begins the stream on this build.
+# matches only the cursor at opening and that of the last seek. A receiver that checks each message against
+# `message.end`, which works under release 0.2, finds every intact message wrong after the upgrade. The control begins
+# the stream on this build.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >job.py <<'J'
 import sys, taketurns as tt

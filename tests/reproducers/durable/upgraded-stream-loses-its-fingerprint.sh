@@ -1,9 +1,8 @@
 #!/bin/bash
 # S7: a stream began under release 0.2, and its records end with their own CRC-64. After the upgrade its sender resumes
 # from the application's checkpoint with a changed record, which must fail with `diverged`. It is acknowledged instead
-# if either end opens at a cursor that its state file does not hold, because Place::has_other_bytes_than skips tails of
-# unlike length. The receiver does that after a kill between saving its cursor and committing it. The sender does it
-# after losing its state folder. The control leaves the upgrade out.
+# if either end opens at a cursor that its state file does not hold. The receiver does that after a kill between saving
+# its cursor and committing it. The sender does it after losing its state folder. The control leaves the upgrade out.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import json, os, sys, taketurns as tt

@@ -1,8 +1,8 @@
 #!/bin/bash
 # S15. A sender is paused before it has attached. Its successor on another host attaches and delivers. The receiver's
 # host restarts, with a true wall clock, and the successor is cut off for 3 s just then. The old sender wakes, delivers
-# a stale message and fences the successor, since age_of() in stream_end.cpp drops the holder's date after any restart
-# of a host. A time namespace gives the new time since the start. CONTROL=1 restarts only the process.
+# a stale message and fences the successor. A time namespace gives the new time since the start. CONTROL=1 restarts only
+# the process.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 def receive():
     worker = Worker(B, "r")

@@ -1,8 +1,7 @@
 #!/bin/bash
 # S15, B1. As woken-sender-replaces-a-restored-job, but after the restored job has gone on, the receiver's host restarts
 # with a true wall clock, and the successor is cut off for 3 s just then. The old sender wakes, delivers a stale message
-# and fences the successor, because after a reboot Fence::is_heir() overrules the holder's date. A time namespace gives
-# the new time since the start. CONTROL=1 restarts only the process.
+# and fences the successor. A time namespace gives the new time since the start. CONTROL=1 restarts only the process.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 count_attempts()
 def receive():

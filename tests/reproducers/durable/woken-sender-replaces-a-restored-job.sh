@@ -1,8 +1,8 @@
 #!/bin/bash
 # S15, B1. Both state folders are saved in a checkpoint. The sender then restarts twice, and is paused. The job is restored
 # from the checkpoint, with the sender on another host, and goes on. The old sender wakes, fences its live successor and
-# delivers a stale message, although it was frozen and is older. Its disk has a higher epoch than the restored receiver has
-# issued, so Fence::may_be_older_than_holder() takes it for the successor's heir. CONTROL=1 restarts the sender only once.
+# delivers a stale message, although it was frozen and is older. Its disk has a higher epoch than the restored receiver
+# has issued, so it is taken for the successor's heir. CONTROL=1 restarts the sender only once.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
 count_attempts()
 def receive():

@@ -1,7 +1,7 @@
 #!/bin/bash
 # C3: an event loop's thread checks small records with extend_digest(), while another thread forks helpers that compute a
-# digest too. A child's call should work or throw, but now and then it hangs for ever: CrcBridge::extend() takes a mutex
-# that the parent's thread held at the fork. CONTROL=1 leaves the parent's loop idle.
+# digest too. A child's call should work or throw, but now and then it hangs for ever, on a mutex that the parent's
+# thread held at the fork. CONTROL=1 leaves the parent's loop idle.
 . "$(dirname "$0")/../lib/probe.sh"
 build <<'CPP'
 int main() {

@@ -1,8 +1,7 @@
 #!/bin/bash
 # C1, C2: one thread calls with_transport again and again, and each action lasts 0.15 s. Another thread's with_transport
-# used to run after the present action. Now it waits for many, and so would wait_until, callbacks and close():
-# SharedReactor::await_action gives up its place in the fair mutex's line, and the first thread has begun its next
-# action by the time it wakes. The control's actions last 0.08 s, which is less than kMaxUnserved.
+# used to run after the present action. Now it waits for many, and so would wait_until, callbacks and close(). The
+# control's actions last 0.08 s, which is less than kMaxUnserved.
 . "$(dirname "$0")/../lib/processes.sh"
 run_cpp <<'CPP'
 int main() {

@@ -2,7 +2,6 @@
 # G7: "A rank whose operations succeeded can exit without failing others." No fault. Rank 0 collects one result from each
 # worker, from any source. Rank 2 sends its result and ends with os._exit(0), as multiprocessing's workers do. Rank 1
 # waits for a "stop" message, while a thread of its own runs asyncio and waits 4 s for its input on a pipe. The group fails.
-# Cause: are_other_threads_idle() takes a background thread's epoll_wait for idle, though any descriptor can end it.
 # With CONTROL=1, rank 2 closes its group before it exits.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/ranks.sh"

@@ -2,7 +2,6 @@
 # G7: "A rank whose operations succeeded can exit without failing others." No fault. Rank 0 collects one result from each
 # worker, from any source. Rank 2 sends its result and calls exit(0). Rank 1 listens for "stop" with on_done, and computes
 # for 20 s without a pause, by handing small tasks to a second thread. The group fails.
-# Cause: are_other_threads_idle() reads the threads one after the other, and finds each while it waits for the other.
 # With CONTROL=1, rank 2 closes its group before it exits.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/ranks.sh"

@@ -1,8 +1,8 @@
 #!/bin/bash
 # G7: "A rank whose operations succeeded can exit without failing others." No fault. Rank 0 collects one result from each
 # worker, from any source. A worker looks at a spare "stop" receive with done() after each step of its computation.
-# The first worker sends its result and calls exit(0). PointToPoint::is_stuck() takes the other's glances for a wait, so
-# check_for_deadlock() fails the group. Release 0.2 passes. With CONTROL=1, the workers do not look.
+# The first worker sends its result and calls exit(0). The other's glances are taken for a wait, so the group fails.
+# Release 0.2 passes. With CONTROL=1, the workers do not look.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/ranks.sh"
 cpp_job <<'CPP'

@@ -2,8 +2,7 @@
 # G10, and docs/collectives.md: "each rank's n-th group of a name meets the others' n-th". Rank 2 is late for round 0. The
 # others close that group, do round 1 in a group of the same name without rank 2, and list it again for round 2. That group
 # joins the one that rank 2 makes for round 0, so all get a sum of two rounds with no error.
-# Cause: Neighbours::make_way_for() gives up the place that is kept for a rank if the next group does not list that rank, or
-# numbers the ranks anew, and nothing notes that. The control numbers the groups.
+# The control numbers the groups.
 . "$(dirname "$0")/../lib/jobs.sh"
 "$TAKETURNS" keygen >key && chmod 600 key || exit 2
 cat >job.py <<'J'

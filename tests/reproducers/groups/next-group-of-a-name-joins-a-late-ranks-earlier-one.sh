@@ -3,7 +3,6 @@
 # "its next group of that name waits until they have been told". Two ranks make a group for each round, and skip a round
 # whose sum takes over a second. Rank 1 is late for round 1. Rank 0's next group joins the one that rank 1 makes for
 # round 1, so both get a sum of two rounds with no error. A round that makes no call at all shifts the groups as well.
-# Cause: Neighbours::make_way_for() gives up on all ranks if the closed group had not joined.
 # The control numbers the groups.
 . "$(dirname "$0")/../lib/jobs.sh"
 "$TAKETURNS" keygen >key && chmod 600 key || exit 2

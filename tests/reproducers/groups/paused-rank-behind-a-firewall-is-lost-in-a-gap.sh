@@ -1,9 +1,8 @@
 #!/bin/bash
 # G9, G13: a live rank is called dead after a pause far shorter than `silence`. Of 70 ranks, all but 28 and 45 exit. Rank 45
 # is behind a stateful firewall that passes no TCP, and is paused for 4 s just then. Rank 28 later sends it a message.
-# Cause: rank 28 counts rank 45's silence from its notice of the gap (Membership::seek_in_gap), which no rank is left to
-# carry. Rank 45 dials out only when its own neighbours have been silent for `silence`, and its pause does not count.
-# The control has no pause.
+# Rank 28 counts rank 45's silence from its notice of the gap, which no rank is left to carry. Rank 45 dials out only
+# when its own neighbours have been silent for `silence`, and its pause does not count. The control has no pause.
 . "$(dirname "$0")/../lib/ranks.sh"
 python_job <<'J'
 SIZE, OUTSIDE, INSIDE = 70, 28, 45

@@ -1,9 +1,9 @@
 #!/bin/bash
 # G9, G13 and S9: a cut far shorter than `silence` fails no group. 48 ranks make their first all_to_all during a cut of
-# 2 s. Membership::check_slow_peers() then floods an `unreached` notice for every pair of ranks, and makes each pair
-# neighbours, so every notice crosses every pair. is_fresh() walks all recent notices for each copy, and floods a copy
-# again once it is a second late. The network threads do nothing else, until the group fails. Ranks that are only short
-# of cores can start the same storm with no cut. CONTROL=1 leaves the cut out.
+# 2 s. The ranks then flood an `unreached` notice for every pair, and make each pair neighbours, so every notice crosses
+# every pair. is_fresh() walks all recent notices for each copy, and floods a copy again once it is a second late. The
+# network threads do nothing else, until the group fails. Ranks that are only short of cores can start the same storm
+# with no cut. CONTROL=1 leaves the cut out.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/ranks.sh"
 command -v nft > /dev/null || { echo "this needs nft"; exit 2; }

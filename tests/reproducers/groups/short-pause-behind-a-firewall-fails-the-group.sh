@@ -1,7 +1,6 @@
 #!/bin/bash
 # G9, G13: a rank may be unreachable for `silence`, here 12 s. Rank 3 is behind a stateful firewall, and is busy when rank 0
 # first sends to it. From 5 s to 14 s it is paused, and the group fails.
-# Cause: check_slow_peers() asks it to dial out only after half the silence, and then counts that time as its silence too.
 # In the control, rank 0 sends after the pause.
 . "$(dirname "$0")/../lib/jobs.sh"
 two_hosts

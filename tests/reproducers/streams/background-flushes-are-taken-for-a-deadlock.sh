@@ -1,7 +1,7 @@
 #!/bin/bash
 # S8, S10: each of two workers sends and flushes on a background thread, while its main thread computes for longer than
-# the timeout and then receives. Release 0.2 ends well. Now both streams fail with `aborted`, because one blocked
-# thread is taken for the whole application (BlockedSends). In the control only one worker flushes.
+# the timeout and then receives. Release 0.2 ends well. Now both streams fail with `aborted`, because one blocked thread
+# is taken for the whole application. In the control only one worker flushes.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >worker.py <<'J'
 import concurrent.futures, sys, taketurns as tt

@@ -1,7 +1,7 @@
 #!/bin/bash
 # G7: "Once a rank's operations have succeeded, it can exit without failing the others." No fault. Rank 2 finishes and
-# calls exit(0). Rank 0 has a receive from any source, and PointToPoint::check_for_deadlock() fails the group, because
-# rank 1 is in a wait. But that wait would end by itself:
+# calls exit(0). Rank 0 has a receive from any source, and fails the group, because rank 1 is in a wait. But that wait
+# would end by itself:
 #   timed:    rank 1 waits up to 3 s for an optional message, and then sends what rank 0 is waiting for.
 #   callback: rank 0 listens through on_done, computes for 3 s, and then sends what rank 1 is waiting for.
 # With CONTROL=1, rank 2 closes its group before it exits.

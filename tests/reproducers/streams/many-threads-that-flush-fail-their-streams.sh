@@ -1,7 +1,7 @@
 #!/bin/bash
-# S8: 400 threads each flush a stream of their own, and the receiver commits nothing for 12 s. Each blocked stream looked
-# at all the threads of the process (OtherThreads::are_idle), which left the endpoint no time for its heartbeats. So the
-# receiver failed healthy streams with `peer_silent`. The control has 10 streams.
+# S8: 400 threads each flush a stream of their own, and the receiver commits nothing for 12 s. Each blocked stream
+# looked at all the threads of the process, which left the endpoint no time for its heartbeats. So the receiver failed
+# healthy streams with `peer_silent`. The control has 10 streams.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >worker.py <<'J'
 import sys, threading, taketurns as tt

@@ -1,8 +1,7 @@
 #!/bin/bash
 # F6, S5: `recv` loses its state folder, and is started again on the wildcard address of the same host. The host keeps the
 # address that its name leads to. While `recv` waits, another interface gets a new address, as from DHCP. The receiver
-# then claims to have moved, and refuses its sender at this and every later run, since SocketNetwork::own_address noted
-# only the first interface's address (Inbox::doubt_about_name). The control keeps that address.
+# then claims to have moved, and refuses its sender at this and every later run. The control keeps that address.
 . "$(dirname "$0")/../lib/releases.sh"
 ip netns add h1 && ip netns add h2 && ip -n h2 link add office type veth peer name switch || exit 2
 ip -n h2 address add 192.168.1.50/24 dev office && ip -n h2 link set office up && ip -n h2 link set switch up || exit 2

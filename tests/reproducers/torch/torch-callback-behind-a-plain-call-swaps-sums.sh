@@ -1,9 +1,8 @@
 #!/bin/bash
 # P1, P7: sums succeed with each other's data. Both ranks make two of one size in the same order, and Gloo pairs them
 # so. Rank 0 makes the first in a callback. Rank 1 makes the second in another, which it attached before its plain call
-# and which runs after it. Sequencer::standing() leaves that call out of ahead_of_call, so the two callbacks are paired
-# though their names differ, and then the two plain calls.
-# The control attaches rank 1's callback after its plain call.
+# and which runs after it. The two callbacks are paired, and then the two plain calls. The control attaches rank 1's
+# callback after its plain call.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import datetime, os, torch, torch.distributed as dist

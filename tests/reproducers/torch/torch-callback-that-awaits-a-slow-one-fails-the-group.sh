@@ -1,8 +1,7 @@
 #!/bin/bash
 # P1, P7: a healthy job fails. One callback does slow work of its own, such as an upload, and another waits for it. No
-# rank waits for another meanwhile, and it runs with Gloo. _await_in_callback() and Task::await_finished() abort the
-# group after its timeout, whether or not the awaited callback waits for anything.
-# The control's work is shorter than the timeout.
+# rank waits for another meanwhile, and it runs with Gloo. The group is aborted after its timeout, whether or not the
+# awaited callback waits for anything. The control's work is shorter than the timeout.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import datetime, os, time, torch, torch.distributed as dist

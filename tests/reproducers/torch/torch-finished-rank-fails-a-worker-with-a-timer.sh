@@ -2,7 +2,6 @@
 # G7: "A rank whose operations succeeded can exit without failing others." No fault.
 # Rank 0 collects reports from any source. Rank 2 sends one and ends with os._exit(0), so it says no goodbye.
 # Rank 1 waits for "stop", while a thread of its own reports after 3 s, timed by Event.wait(). The group fails.
-# Cause: the backend sets background_threads_send to false, so a thread in a timed wait counts as idle at once.
 # In the control the thread uses time.sleep().
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'

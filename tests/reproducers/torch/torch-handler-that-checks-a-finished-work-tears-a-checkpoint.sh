@@ -2,7 +2,6 @@
 # P8, C11: "The call's tensors stay as they are while [a handler] runs, so it may save a checkpoint." Before it saves, the
 # handler makes sure that the last step's asynchronous sum has ended, which it did long ago. The tensor of the blocking
 # sum that the signal interrupted then changes under the handler.
-# Cause: SignalGate::let_go() ends the hold on all of a group's collectives at any look at one of them, even a finished one.
 # In the control the handler does not look at the old work.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'

@@ -2,7 +2,6 @@
 # P1, docs/pytorch.md#failures: a handler may save a checkpoint. Every rank saves one with async_save() in a group of its
 # own, and waits for it. Rank 0 does so in its handler, while a sum waits for rank 1, which saves after that sum. The job
 # times out. It worked before stalled operations were held.
-# Cause: SignalGate lends its hold only to waits of the handler's own thread, and async_save() waits in another.
 # In the control they call save().
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'

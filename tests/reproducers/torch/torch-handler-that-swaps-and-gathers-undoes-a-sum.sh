@@ -2,7 +2,6 @@
 # P1, B2: if a handler makes a collective on the tensors of a blocking call, "the group fails if the handler changes them
 # too". The ranks sum `weights.data`. Their handlers swap averaged weights in, gather them for a checkpoint, and swap back.
 # The rank that was waiting loses its sum and saves the wrong weights, with no error. With Gloo all is right.
-# Cause: Buffers::have_outputs_been_changed() reads the version counter, which `weights` and `weights.data` do not share.
 # In the control the call takes `weights` itself, and the group fails as promised.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'

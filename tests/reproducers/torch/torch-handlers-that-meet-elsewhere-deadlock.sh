@@ -2,8 +2,7 @@
 # P1, P8: a signal's handler may save a checkpoint. Both ranks get SIGUSR1, and their handlers meet in a Gloo group, as
 # a distributed checkpoint does. Rank 0 gets it while it waits in a sum for rank 1, which gets it 1 s after joining that.
 # Rank 1's handler does not run, and the job hangs until a timeout.
-# Cause: rank 0's hold leaves rank 1 with half of the sum, so on_held_elsewhere keeps its handlers back, and a wait outside
-# the backend never lends the hold. In the control the signals come after the sum.
+# In the control the signals come after the sum.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import datetime, os, signal, threading, time, torch, torch.distributed as dist

@@ -2,7 +2,6 @@
 # P8, C11: "The call's tensors stay as they are while [a handler] runs, so it may save a checkpoint." Rank 0 waits in a
 # blocking sum, after one in a future's callback that slow rank 1 has yet to reach. A handler saves a checkpoint, which takes
 # 7 s, and the tensor of the blocking sum changes under it.
-# Cause: Sequencer::hold() only keeps a call that has not begun from starting, and run_round() gives that up after 5 s.
 # In the control the checkpoint takes 3 s.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'

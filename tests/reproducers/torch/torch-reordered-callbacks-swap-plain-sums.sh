@@ -1,9 +1,8 @@
 #!/bin/bash
 # P1, P7: sums succeed with each other's data. Rank 0 starts two of one size in callbacks, which PyTorch runs in another
 # order than they were attached, and rank 1 calls them plainly in the order in which they run. Gloo pairs them so.
-# The backend puts rank 0's into the order of attachment, and then pairs each with rank 1's next call, since
-# Standing::is_next_in_program ignores callbacks that were attached later.
-# The control attaches the callbacks in the order in which they run.
+# The backend puts rank 0's into the order of attachment, and then pairs each with rank 1's next call. The control
+# attaches the callbacks in the order in which they run.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import datetime, os, time, torch, torch.distributed as dist

@@ -1,8 +1,8 @@
 #!/bin/bash
 # docs/pytorch.md#failures: a handler never runs while data is moving, so it may save a checkpoint. A signal comes in the
 # first microseconds of a blocking all_reduce, and the tensor changes under its handler.
-# Cause: PyTorch's Python code starts the collective and then calls wait(). A handler that runs between the two passes no
-# SignalGate. In the control the signal comes 20 ms into the call.
+# Cause: PyTorch's Python code starts the collective and then calls wait(). A handler that runs between the two is not
+# held back. In the control the signal comes 20 ms into the call.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import os, random, signal, time, torch, torch.distributed as dist

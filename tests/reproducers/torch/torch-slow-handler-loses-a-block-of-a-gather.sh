@@ -2,9 +2,9 @@
 # B2, G3, C11: a collective that succeeds has its results. Three ranks call a blocking all_gather: rank 2 first, then rank
 # 1, and rank 0 seconds later. While rank 1 waits, a signal's handler of its own runs for half a second, and touches
 # nothing. Rank 1's call then returns with no error, and without rank 2's block. So do gather and all_to_all.
-# Cause: BulkRunner::withdraw_buffers() leaves a buffer posted once its message has arrived, though the stream may still
-# hold an early message in its own memory. It is copied to the caller's buffer later, and the stale shadow over that.
-# In the control the handler takes 0.1 s, so the call does not go on in a shadow.
+# A buffer stays posted once its message has arrived, though the stream may still hold an early message in its own
+# memory. It is copied to the caller's buffer later, and the stale shadow over that. In the control the handler takes
+# 0.1 s, so the call does not go on in a shadow.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import os, signal, time, torch, torch.distributed as dist

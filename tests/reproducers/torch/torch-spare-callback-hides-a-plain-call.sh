@@ -2,7 +2,6 @@
 # B2: a collective that only some ranks start in a callback may fail, but must never give a wrong sum. Rank 0 makes two
 # sums in callbacks. Rank 1 makes the first directly and the second in a callback. Both also have a callback on a spare
 # receive, which makes no collective. All four sums are wrong, with no error.
-# Cause: Sequencer::standing() counts only the calls ahead of the oldest callback, which is the spare receive's.
 # The control has no spare receive.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'

@@ -1,8 +1,7 @@
 #!/bin/bash
 # B2, P1: callbacks' collectives are paired in the order of attachment. On each of two ranks a background thread attaches
 # the same one callback, a sum, while the main thread makes plain sums. Rank 1's thread is 0.3 s later. Sums are wrong,
-# with no error. Cause: is_made_outside() takes rank 1's next plain call for the twin of rank 0's callback, which rank 1
-# has yet to attach, and nothing checks that guess afterwards. In the control the main threads wait for the others first.
+# with no error. In the control the main threads wait for the others first.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
 import datetime, os, threading, time, torch, torch.distributed as dist

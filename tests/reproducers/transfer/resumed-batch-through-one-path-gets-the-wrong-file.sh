@@ -1,8 +1,8 @@
 #!/bin/bash
 # B1, F4: as transfer/batch-through-one-path-gets-the-wrong-file, but the first `recv` is once run again with an output and
 # no saved commit, as after an early kill or a lost state folder. It then matches any state folder, and the sender saves
-# that label for good (TransferEnd::match_any_state_folder, Outbox::on_frame). So the finished first `send` takes the
-# second `recv` for its own peer. Both exit 0, and the second output holds the first file. The control keeps the state.
+# that label for good. So the finished first `send` takes the second `recv` for its own peer. Both exit 0, and the
+# second output holds the first file. The control keeps the state.
 . "$(dirname "$0")/../lib/releases.sh"
 chmod 600 key && head -c 3000000 /dev/urandom >first || exit 2
 # Runs the first file's `send` against the `recv` with this state folder.

@@ -24,10 +24,11 @@ class FaultSearch : public testing::TestWithParam<int> {
  protected:
   static void for_each_seed(const std::function<void(uint64_t seed, Random& random)>& check) {
     const uint64_t first =
-        setting("GROUP_SEARCH_FIRST", 0) + (GetParam() < kShards       ? 0
-                                            : GetParam() == kShards    ? RandomJob::kFirstSeedWithSharedHosts
-                                            : GetParam() < kShards + 3 ? RandomJob::kFirstSeedWithSites
-                                                                       : RandomJob::kFirstSeedWithRepeats);
+        setting("GROUP_SEARCH_FIRST", 0) + (GetParam() < kShards        ? 0
+                                            : GetParam() == kShards     ? RandomJob::kFirstSeedWithSharedHosts
+                                            : GetParam() < kShards + 3  ? RandomJob::kFirstSeedWithSites
+                                            : GetParam() == kShards + 3 ? RandomJob::kFirstSeedWithRepeats
+                                                                        : RandomJob::kFirstSeedWithEveryPlan);
     for (uint64_t seed = first + GetParam(); seed < first + setting("GROUP_SEARCH_SEEDS", 200); seed += kShards) {
       SCOPED_TRACE(testing::Message() << "seed " << seed);
       Random random = Random(seed).branch("faults");
@@ -226,6 +227,7 @@ INSTANTIATE_TEST_SUITE_P(Shards, FaultSearch, testing::Range(0, kShards));
 INSTANTIATE_TEST_SUITE_P(SharedHosts, FaultSearch, testing::Values(kShards));
 INSTANTIATE_TEST_SUITE_P(Sites, FaultSearch, testing::Values(kShards + 1, kShards + 2));
 INSTANTIATE_TEST_SUITE_P(Repeats, FaultSearch, testing::Values(kShards + 3));
+INSTANTIATE_TEST_SUITE_P(EveryPlan, FaultSearch, testing::Values(kShards + 4));
 
 }  // namespace
 }  // namespace taketurns::collective

@@ -256,6 +256,19 @@ TEST_F(TwoHosts, OfVeryUnlikeNicsHardlyPauseWhenTheFastOneFails) {
   EXPECT_LT(rig.stall_of(transfer, 1s), kLongestStall);
 }
 
+TEST(Nics, FloodNoSlowOneWhenAFastOneFails) {
+  for (const double slow : {0.1, 1.0}) {
+    NicRig rig;
+    const NicRig::Nics nics{{10, 0}, {slow, 1}};
+    Node& from = rig.add_node(nics, false);
+    NicRig::Transfer& transfer = rig.transfer(from, rig.add_node(nics, false));
+    rig.run_for(200ms);
+    rig.set(from, 0, Fault::drops_sent);
+    rig.run_for(50ms);
+    EXPECT_GT(rig.gigabits_of(transfer, 300ms), 0.9 * slow);
+  }
+}
+
 TEST_F(TwoHosts, OpenBugNicsThatEachWorkInOneDirectionCarryNothing) {
   Node& from = rig.add_node(NicRig::Nics(2));
   NicRig::Transfer& transfer = rig.transfer(from, rig.add_node(NicRig::Nics(2)));

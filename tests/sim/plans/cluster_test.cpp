@@ -210,6 +210,18 @@ TEST(Cluster, AnAllToAllDoesNotOverflowShallowBuffers) {
   EXPECT_LT(cluster.packets_dropped(), cluster.packets_sent() / 1000);
 }
 
+// Its flows are too short to measure a rate. They meet the queue of their first packets, and all slow down.
+TEST(Cluster, AnAllToAllOfSmallBlocksDoesNotStallAfterAPause) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    Cluster cluster({.seed = seed});
+    const Cluster::Job job = place(cluster, even_placement(4, 8));
+    CheckedCall call("all_to_all", 2'000'000, static_cast<int>(job.size()), Random(seed));
+    const Duration first = time_checked(cluster, job, call);
+    cluster.pass(20ms);
+    EXPECT_LT(time_checked(cluster, job, call), first * 3) << seed;
+  }
+}
+
 using EveryShape = testing::TestWithParam<JobShape>;
 INSTANTIATE_TEST_SUITE_P(
     Cluster, EveryShape,

@@ -1,4 +1,4 @@
-// The third promise on random mixes of jobs, and on the scenarios of the faults that testers have found.
+// The third promise on random mixes of jobs, and on the scenarios that have broken it.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -57,6 +57,7 @@ Scenario long_beside_short(uint64_t seed) { return own_scenario("long-bursts-bes
 Scenario longer_route(uint64_t seed) { return own_scenario("slightly-longer-route", seed, true); }
 Scenario restless_ring(uint64_t seed) { return own_scenario("restless-ring-on-a-slow-link", seed, true); }
 Scenario restless_batches(uint64_t seed) { return own_scenario("restless-ring-with-late-timers", seed, true); }
+Scenario short_buffer(uint64_t seed) { return own_scenario("tiny-job-on-a-short-buffer", seed, true); }
 Scenario fast_nics_beside_tcp(uint64_t seed) { return own_scenario("fast-nics-beside-tcp", seed); }
 
 // The audit excuses all bursts on a link that loses this much.
@@ -85,6 +86,7 @@ std::vector<Sample> samples() {
       {"restless-ring-on-a-slow-link", restless_ring, 3},
       {"restless-ring-with-late-timers", restless_batches, 3, 0.009},
       {"slightly-longer-route", longer_route, 20, 0.05},
+      {"tiny-job-on-a-short-buffer", short_buffer, 2, 0.25},
       tuned("cubic-on-a-shallow-buffer-starves-a-job", 0.3),
       tuned("default-settings-take-a-neighbours-share"),
       tuned("equal-jobs-never-take-turns-on-a-long-link"),
@@ -130,6 +132,13 @@ TEST(WideRings, TakeTurnsOnAShortBuffer) {
     sum += played.slowdown();
   }
   EXPECT_LT(sum / 3, 1.3);
+}
+
+TEST(ShortBuffer, FastFlowsStopOverflowingIt) {
+  const sim::Playback played = sim::play(short_buffer(seeds(1)[0]));
+  uint64_t overflowed = 0;
+  for (const PortCounters& port : played.ports) overflowed += port.overflowed;
+  EXPECT_LT(overflowed, played.datagrams / 100);
 }
 
 TEST(SharedPolicer, NeitherJobFloodsItForGood) {

@@ -94,6 +94,22 @@ TEST_P(Paths, ThatWereAlikeAreAllUsedAgainOnceOthersComeToThem) {
   EXPECT_GE(ports_of_a_burst(20), 8U);
 }
 
+TEST_P(Paths, ThatWereAlikeAreAllUsedAgainUnlessOneStaysFree) {
+  const SpineRig::Link first = rig.connect_new_pair();
+  std::set<uint16_t> ports;
+  rig.filter = [&](const sim::Datagram& packet) {
+    if (packet.from == 0 && packet.bytes.size() > 1000) ports.insert(packet.from_port);
+    return true;
+  };
+  rig.deliver(first, 40);
+  const Duration alone = rig.deliver(first, 20);
+  for (int other = 0; other < 4; ++other) SpineRig::queue(rig.connect_new_pair(1), 100);
+  rig.deliver(first, 5);
+  ports.clear();
+  const Duration time = rig.deliver(first, 20);
+  EXPECT_TRUE(ports.size() >= 8 || time < alone * 1.05) << ports.size() << " ports took " << to_string(time);
+}
+
 TEST_P(Paths, HandshakesBarriersAndHeartbeatsSurviveEachDeadOneInEitherDirection) {
   size_t dead = 0;
   sim::HostId dead_from = 0;
@@ -252,8 +268,8 @@ TEST(Ports, FewAreReplacedAtEachProbeAfterALongCut) {
   for (const int dead : {1, 2, 4, 6, 12}) EXPECT_LE(stall_after_a_long_cut(dead), 50ms * (dead + 1)) << dead;
 }
 
-TEST(Ports, OpenBugTwoTakeLongToPassTwelveDeadPaths) {
-  const Duration stall = stall_after_a_long_cut(12);
+TEST(Ports, OpenBugTwoTakeLongToPassSixDeadPaths) {
+  const Duration stall = stall_after_a_long_cut(6);
   expect_known_fault(stall > 250ms, "data moves after " + to_string(stall));
 }
 

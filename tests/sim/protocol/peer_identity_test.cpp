@@ -163,6 +163,21 @@ TEST_F(PeerIdentity, OpenBugASuccessorHearsNobodyWhileItsPredecessorAnswers) {
   expect_known_fault(failure_of(*successor.stream) == ErrorCode::peer_silent, "the successor was never served");
 }
 
+TEST_F(PeerIdentity, AFolderOfAttemptsLeadsToASuccessorWhileItsPredecessorAnswers) {
+  const StreamOptions options{.durable = true, .attempts_folder = "/shared", .receiver_name = "worker"};
+  const Sink& predecessor = b.open_sink(options);
+  SendStream& sender = open_by_name(options);
+  ASSERT_NE(time_to_deliver(sender, predecessor), kForever);
+  bed.run_for(1s);
+  c_.host.kill();
+  c_.host.disk().replace(sim::SimulatedDisk::Files(b.host.disk().files()));
+  c_.restart();
+  addresses_ = {c_.host.address()};
+  const Sink& successor = c_.open_sink(options);
+  EXPECT_NE(time_to_deliver(sender, successor, 20s), kForever) << sender.status().stall_cause;
+  EXPECT_EQ(failure_of(*predecessor.stream), ErrorCode::fenced);
+}
+
 class MovedWorker : public PeerIdentity {
  protected:
   /// The worker on `c_` has waited there in vain for a sender. It now restarts with its state on `machine`.

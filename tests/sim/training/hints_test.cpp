@@ -37,6 +37,12 @@ TEST(Hints, JobsWithABucketForEachLayerLoseFarLessThanWithout) {
   EXPECT_LT(lost_by(job, gbit(0.25)), 0.7 * lost_by(without_hints(job), gbit(0.25)));
 }
 
+// The early bucket is an eighth of the bytes. If it did not wait for the gap after another job's turn, that job would
+// lose up to 10 ms of its 400.
+TEST(Hints, AnEarlyBucketTakesLittleFromTheJobWhoseTurnItIs) {
+  EXPECT_LT(lost_by(job({{134, 1.24}, {187, 8.68}}), gbit(1), Policy::taketurns, 3), 5);
+}
+
 // Each pass with the other's size would be too urgent, or not urgent enough, and the jobs would go on overlapping.
 TEST(Hints, JobsThatTrainTwoModelsByTurnsLoseFarLessThanUnderFairSharing) {
   Job both = job({{60, 0.2}, {90, 0.8}});

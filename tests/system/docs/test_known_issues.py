@@ -1,4 +1,4 @@
-"""The table of known issues agrees with the tests and reproducers that are expected to fail."""
+"""The record of open faults agrees with the tests and reproducers that are expected to fail."""
 
 import fnmatch
 import re
@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parents[3]
-PAGE = (ROOT / "docs/known-issues.md").read_text()
+PAGE = (ROOT / "tests/open-faults.md").read_text()
 RUNNER = runpy.run_path(str(ROOT / "tests/reproducers/run.py"))
 
 
@@ -31,9 +31,9 @@ def patterns() -> list[str]:
     return re.findall(r"`([A-Z]\w*\.[\w*]+|test_[\w*]+)`(?! checks)", cells)
 
 
-def test_it_names_exactly_the_open_reproducers() -> None:
-    named = re.findall(r"\[([a-z-]+)\](?!\()", PAGE)
-    assert set(named) == set(tomllib.loads((ROOT / "tests/reproducers/open.toml").read_text())) - {"by-chance"}
+def test_every_open_reproducer_is_described() -> None:
+    text = (ROOT / "tests/reproducers/open.toml").read_text()
+    assert set(re.findall(r"^# .*\n([a-z-]+) = ", text, re.M)) == set(tomllib.loads(text))
 
 
 def test_it_names_every_expected_failure(expected_failures, patterns) -> None:

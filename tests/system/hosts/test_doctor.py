@@ -29,7 +29,7 @@ class Report:
 
 
 def doctor(host, *options, key="key", under=()):
-    return host.start(*under, PROGRAM, "doctor", "--key", key, *options)
+    return host.start(*under, PROGRAM, "doctor", *(["--key", key] if key else []), *options)
 
 
 def examine(a, b, *options, to=HOST_2, listen="0.0.0.0:9000", load=False, under=()):
@@ -382,8 +382,9 @@ def test_listener_names_why_no_doctor_connected(world, rules, key, cause):
     router.filter("forward", rules)
     (world.folder / "other").write_text("0" * 64)
     connecting = doctor(a, "--to", HOST_2, "--timeout", "60s", key=key)
-    listening = doctor(b, "--listen", HOST_2, "--timeout", "3s")
-    assert cause in failure(listening)
+    listening = doctor(b, "--listen", HOST_2, "--timeout", "3s", key=None, under=["env", "TAKETURNS_KEY_FILE=key"])
+    assert cause in (error := failure(listening))
+    assert ("keys may differ" in error) == (key == "other")
     assert connecting.poll() is None
     if key == "other":
         assert b.counter("UdpOutDatagrams") == 0

@@ -63,12 +63,16 @@ class Generation:
     def abort(self, reason: str) -> None:
         call("group_abort", self.handle, reason.encode())
 
-    def shrink(self, excluded: list[int]) -> "Generation":
-        ranks = (c_int * len(excluded))(*excluded)
-        return Generation(create("group_shrink", self.handle, ranks, c_size_t(len(ranks))))
+    def shrink(self, excluded: list[int], anchor: int | None) -> "Generation":
+        return self.change("group_shrink", anchor, (c_int * len(excluded))(*excluded), c_size_t(len(excluded)))
 
-    def grow(self, newcomers: int, patience: float) -> "Generation":
-        return Generation(create("group_grow", self.handle, newcomers, c_double(patience)))
+    def grow(self, newcomers: int, patience: float, anchor: int | None) -> "Generation":
+        return self.change("group_grow", anchor, newcomers, c_double(patience))
+
+    def change(self, name: str, anchor: int | None, *arguments: object) -> "Generation":
+        if anchor is None:
+            return Generation(create(name, self.handle, *arguments))
+        return Generation(create(f"{name}_with_anchor", self.handle, *arguments, anchor))
 
     @property
     def newcomers_waiting(self) -> int:

@@ -1,4 +1,4 @@
-"""The table "File transfers" of docs/internals/streams.md: after a part of the file, and after all of it."""
+"""The table "When something has changed" of docs/transfer.md: after a part of the file, and after all of it."""
 
 import itertools
 import os

@@ -17,6 +17,7 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import attempts
 import changes
 import churn
 import classes
@@ -35,6 +36,7 @@ import network
 import planted
 import pytorch
 import refusals
+import replicas
 import runs
 import secrecy
 import steps
@@ -61,6 +63,11 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
     "shared-ephemeral": functools.partial(lanes.check_ephemeral, lanes.SharingPair),
     "flights": flights.check,
     "routed-flights": flights.check_routed,
+    "site-flights": flights.check_sites,
+    "plans": collectives.check_plans,
+    "attempts": attempts.check,
+    "anchor": generations.check_anchored,
+    "replicas": replicas.check,
     "nccl": nccl.check,
     "routed-nccl": nccl.check_routed,
     "nccl-exits": nccl.check_exits,
@@ -101,15 +108,17 @@ CHECKS: dict[str, Callable[[Rig], None]] = {
 }
 QUIET = {"timing", "long-outages", "outages.toml", "overlapping-faults.toml", "real-churn", "slow-receiver", "pytorch"}
 QUIET |= {"neighbours"}
+AT_SITES = ["site-flights", "plans", "replicas"]
 AS_ROOT = ["hung-disks", "hung-files", "dying-paths", "routed-files", "routed-groups", "group-exits"]
 AS_ROOT += ["lanes-routed", "lanes-starved", "routed-flights", "routed-nccl", "nccl-exits", "nccl-nics"]
-AS_ROOT += ["generations", "elastic", "neighbours"]
+AS_ROOT += ["generations", "elastic", "neighbours", "anchor", *AT_SITES]
 THROUGH_C = ["saved-cursor", "own-cursor", "seekable", "ephemeral", "refusals", "timing", "collectives", "partitions"]
 NAMES = [*CHECKS, *(f"c-{name}" for name in THROUGH_C)]
 # These hold every burst to the replay bound, which is not promised, and which a few bursts in a thousand miss.
 UNSTEADY = {"real-churn", "outages.toml", "overlapping-faults.toml"}
 UNSTEADY |= {"neighbours"}  # On a busy machine, its jobs are late for other reasons than their link.
-STEADY = [name for name in NAMES if name not in UNSTEADY and not name.startswith("simulated-")]
+HEAVY = {"plans", "anchor", "replicas"}  # They need idle cores, or PyTorch 2.14.
+STEADY = [name for name in NAMES if name not in UNSTEADY | HEAVY and not name.startswith("simulated-")]
 
 
 def run(name: str, tools: Tools, folder: Path, seed: int, seconds: float) -> bool:
@@ -158,9 +167,11 @@ def main() -> int:
     tools = Tools(programs, arguments.judge, arguments.torch_python, sanitized)
     lacking = {"syncs": not shutil.which("strace") and "strace"}
     if not tools.torch_python:
-        lacking |= dict.fromkeys(["pytorch", "elastic"], "--torch-python")
+        lacking |= dict.fromkeys(["pytorch", "elastic", "replicas"], "--torch-python")
     if not Path("/dev/loop-control").exists():
         lacking |= dict.fromkeys(["hung-disks", "hung-files"], "a loop device")
+    if not Path("/dev/net/tun").exists():
+        lacking |= dict.fromkeys(AT_SITES, "/dev/net/tun")
     if not network.is_possible():
         lacking |= dict.fromkeys(AS_ROOT, "root, nft and tc")
     left_out = [name for name in arguments.only if lacking.get(name)]

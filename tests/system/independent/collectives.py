@@ -3,10 +3,12 @@
 import contextlib
 import functools
 import itertools
+import math
 import time
 from pathlib import Path
 
-from network import PORT, Network
+import sites
+from network import Network
 from relay import Relay
 from rig import Child, Rig, events, free_address, freeze, kill, thaw, wait_for
 
@@ -14,8 +16,9 @@ TIMEOUT, SILENCE = 8, 3
 
 
 def moves(rig: Rig, log: Path, ranks: int) -> bool:
-    before = len(events(log, "result"))
+    before, began = len(events(log, "result")), time.monotonic()
     moving = wait_for(lambda: len(events(log, "result")) > before + 10 * ranks, 20)
+    rig.measure("time for ten calls", time.monotonic() - began, math.inf)
     return rig.expect(moving, f"a healthy group stopped: {events(log, 'failed')}")
 
 
@@ -58,6 +61,11 @@ def judge(rig: Rig, log: Path) -> None:
     for result in events(log, "result"):
         rig.expect(result["right"], f"WRONG result: {result}")
         rig.counts.update(results=1, bytes=result["size"])
+    first: dict[int, int] = {}
+    for each in events(log, "bits"):
+        rig.expect(first.setdefault(each["size"], each["crc"]) == each["crc"], f"a sum's BITS have changed: {each}")
+        rig.counts["repeated sums"] += 1
+    rig.counts.update("groups that found sites" for each in events(log, "sites") if each["found"])
     rig.counts["groups"] += 1
 
 
@@ -170,10 +178,25 @@ def check_partitions(rig: Rig) -> None:
 
 
 def start_routed(rig: Rig, network: Network, log: Path, **plan: object) -> list[Child]:
-    members = [f"{network.ip(host)}:{PORT}" for host in range(len(network.hosts))]
-    plan |= {"members": members, "listens": members, "lanes": rig.random.choice([1, 2]), "mtu": 0, "sends": True}
+    members = [network.member(host) for host in range(len(network.hosts))]
+    listens = [member.rpartition("=")[2] for member in members]
+    plan |= {"members": members, "listens": listens, "lanes": rig.random.choice([1, 2]), "mtu": 0, "sends": True}
     start = functools.partial(rig.start_client, "rank_client.py", log, None, timeout=40, silence=30, **plan)
     return [start(network.entry(rank), rank=rank) for rank in range(len(members))]
+
+
+def kill_one(rig: Rig, network: Network, log: Path, ranks: list[Child]) -> None:
+    victim = rig.random.randrange(len(ranks))
+    kill(ranks.pop(victim))
+    struck = time.monotonic()
+    wait_for(lambda: all(rank.poll() == 0 for rank in ranks), 45)
+    failures = events(log, "failed")
+    rig.expect(len(failures) == len(ranks), f"{len(failures)} of {len(ranks)} ranks saw the kill")
+    for failure in failures:
+        address = network.member(victim).partition(":")[0]
+        rig.expect(f"rank {victim} at {address}" in failure["text"], f"kill of {victim}: {failure}")
+        rig.measure("failure after a kill among dead paths, with a silence of 30 s", failure["at"] - struck, 31)
+    judge(rig, log)
 
 
 def check_routed(rig: Rig) -> None:
@@ -193,16 +216,33 @@ def check_routed(rig: Rig) -> None:
                 rig.counts[how] += 1
             if not moves(rig, log, len(ranks)):
                 return
-            victim = draw.randrange(len(ranks))
-            kill(ranks.pop(victim))
-            struck = time.monotonic()
-            wait_for(lambda r=ranks: all(rank.poll() == 0 for rank in r), 45)  # type: ignore[misc]
-            failures = events(log, "failed")
-            rig.expect(len(failures) == len(ranks), f"{len(failures)} of {len(ranks)} ranks saw the kill")
-            for failure in failures:
-                rig.expect(f"rank {victim} at {network.ip(victim)}" in failure["text"], f"kill of {victim}: {failure}")
-                rig.measure("failure after a kill among dead paths, with a silence of 30 s", failure["at"] - struck, 31)
-            judge(rig, log)
+            kill_one(rig, network, log, ranks)
+
+
+def check_plans(rig: Rig) -> None:
+    """Sums that repeat, and so are planned by a measured rate, across sites and in several rows of hosts."""
+    draw = rig.random
+    for hosts in itertools.cycle([4, 18, 7]):
+        if not rig.running():
+            return
+        with sites.at_random(rig, hosts) as network:
+            log = rig.folder / f"{rig.counts['groups']}.log"
+            repeats = [int(2 ** draw.uniform(low, low + 2)) for low in (13, 16, 18, 20)]
+            ranks = start_routed(rig, network, log, largest=(2 << 20) // hosts, repeats=repeats)
+            for how in draw.sample(["freeze", "cut", "paths", "paths"], 4):
+                if not moves(rig, log, hosts):
+                    return
+                victim = draw.randrange(hosts)
+                if how == "freeze":
+                    freeze(ranks[victim])
+                elif how == "cut":
+                    network.filter(f"{draw.choice(['iifname', 'oifname'])} port{victim} drop")
+                time.sleep(draw.uniform(0.1, 1.5))
+                thaw(ranks[victim])
+                network.filter(*network.dying(draw.choice([0, 2])), *network.losing(draw.choice([0, 0.005])))
+                rig.counts[how] += 1
+            if moves(rig, log, hosts):
+                kill_one(rig, network, log, ranks)
 
 
 def check_exits(rig: Rig) -> None:

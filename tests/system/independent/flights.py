@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import collectives
+import sites
 from network import PORT, FastNetwork, Network
 from relay import Relay
 from rig import Child, Rig, events, free_address, freeze, kill, lane_threads, thaw, wait_for, whole_lines
@@ -15,20 +16,22 @@ from rig import Child, Rig, events, free_address, freeze, kill, lane_threads, th
 TIMEOUT, SILENCE = 30, 4
 
 
-def start(rig: Rig, log: Path, stack: contextlib.ExitStack, routed: bool, aborts: bool) -> list[Child]:
+def start(rig: Rig, log: Path, stack: contextlib.ExitStack, where: str, aborts: bool) -> list[Child]:
     draw = rig.random
-    size = draw.choice([2, 3, 4] if routed else [2, 3, 4, 5])
-    layout = "a router" if routed else draw.choice(["one host", "one host", "two hosts", "many hosts", "relays"])
+    size = draw.choice({"a router": [2, 3, 4], "sites": [4, 5, 6]}.get(where, [2, 3, 4, 5]))
+    layout = where or draw.choice(["one host", "one host", "two hosts", "many hosts", "relays"])
     entries: list[list[object]] = [[]] * size
-    if routed:
-        network = stack.enter_context(draw.choice([Network, FastNetwork])(rig, size))
+    if where:
+        count = draw.randint(3, size) if where == "sites" else size
+        make = sites.at_random if where == "sites" else draw.choice([Network, FastNetwork])
+        network = stack.enter_context(make(rig, count))
         network.filter(*network.dying(draw.choice([0, 2])), *network.losing(draw.choice([0, 0.005])))
-        listens = [f"{network.ip(host)}:{PORT}" for host in range(size)]
-        entries = [network.entry(host) for host in range(size)]
+        members = [network.member(rank % count, PORT + rank // count) for rank in range(size)]
+        listens = [member.rpartition("=")[2] for member in members]
+        entries = [network.entry(rank % count) for rank in range(size)]
     else:
         hosts = [free_address().split(":")[0] for _ in range({"one host": 1, "two hosts": 2}.get(layout, size))]
-        listens = [f"{hosts[rank % len(hosts)]}:{PORT + rank}" for rank in range(size)]
-    members = listens
+        members = listens = [f"{hosts[rank % len(hosts)]}:{PORT + rank}" for rank in range(size)]
     if layout == "relays":
         members = [stack.enter_context(Relay(listen, rig.seed, harm=0.003)).address for listen in listens]
     sharing = draw.choice([0, 0.5, 1])
@@ -85,14 +88,14 @@ def judge(rig: Rig, log: Path) -> None:
     rig.counts["aborts seen"] += len(events(log, "aborted"))
 
 
-def check(rig: Rig, routed: bool = False) -> None:
+def check(rig: Rig, where: str = "") -> None:
     draw = rig.random
     for how in itertools.cycle(["kill", "abort", "freeze", "abort"]):
         if not rig.running():
             return
         log = rig.folder / f"{rig.counts['groups']}.log"
         with contextlib.ExitStack() as stack:
-            ranks = start(rig, log, stack, routed, aborts=how == "abort")
+            ranks = start(rig, log, stack, where, aborts=how == "abort")
             for _ in range(6 if how == "abort" else 3):
                 if not moves(rig, log, ranks):
                     break
@@ -110,4 +113,5 @@ def check(rig: Rig, routed: bool = False) -> None:
             judge(rig, log)
 
 
-check_routed = functools.partial(check, routed=True)
+check_routed = functools.partial(check, where="a router")
+check_sites = functools.partial(check, where="sites")

@@ -95,6 +95,18 @@ def broken_steps(record: Record) -> Iterator[str]:
                 yield f"the WEIGHTS differ after {steps} steps: {step}"
 
 
+def broken_anchor(record: Record) -> Iterator[str]:
+    """The anchor is the first process, and the rig does not kill it."""
+    anchored = [each for each in record["generation"] if each.get("anchor") is not None]
+    with_it = {each["generation"] for each in anchored if each["process"] == each["anchor"] == each["rank"]}
+    for call in record["call"] if anchored else []:
+        if call["took_effect"] and call["generation"] not in with_it:
+            yield f"a generation went on without its ANCHOR: {call}"
+    for each in record["out"]:
+        if each.get("anchor") is not None and each["process"] == each["anchor"]:
+            yield f"the ANCHOR was left out: {each}"
+
+
 def broken_promises(record: Record) -> list[str]:
     odd = [f"an undocumented error: {each}" for each in record["out"] if each["error"] not in LEAVING_ERRORS]
-    return [*broken_lists(record), *broken_results(record), *broken_steps(record), *odd]
+    return [*broken_lists(record), *broken_results(record), *broken_steps(record), *broken_anchor(record), *odd]

@@ -22,6 +22,7 @@ class Job:
     """Its processes use the Python module or the C interface, at random. A new one may take a dead one's address."""
 
     sizes = (3, 4, 4, 5, 6, 8)
+    anchor: int | None = None
 
     def __init__(self, rig: Rig, rails: Rails, size: int, name: str) -> None:
         self.rig, self.draw, self.rails, self.size = rig, rig.random, rails, size
@@ -34,6 +35,7 @@ class Job:
             "founders": self.addresses[:size],
             "options": {"silence": SILENCE, "timeout": TIMEOUT},
             "elements": self.draw.choice([100, 20_000, 200_000]),
+            "anchor": self.anchor,
             "depth": self.draw.choice([1, 3, 8]),
         }
         self.living: dict[int, Child] = {}
@@ -61,7 +63,8 @@ class Job:
             self.tell(f"start {own} with {settings} as {self.living[process].pid}")
 
     def some(self, most: int) -> list[int]:
-        return self.draw.sample(list(self.living), min(self.draw.randint(1, most), len(self.living) - 1))
+        others = [process for process in self.living if process != self.anchor]
+        return self.draw.sample(others, min(self.draw.randint(1, most), len(self.living) - 1))
 
     def kill(self, victims: list[int]) -> None:
         self.tell(f"kill {victims}")
@@ -232,7 +235,7 @@ class Job:
             if not rig.expect(bool(places := self.settle()), "the group did not take in all processes"):
                 return
             self.suffer(fault, places)
-            if fault in MAY_LEAVE_NO_QUORUM and not self.settle(TIMEOUT + SILENCE):
+            if fault in MAY_LEAVE_NO_QUORUM and self.anchor is None and not self.settle(TIMEOUT + SILENCE):
                 rig.counts[f"jobs given up after a {fault}"] += 1
                 return
             if rig.faults or not (rig.expect(bool(self.settle()), f"no group after: {fault}") and rig.has_time()):
@@ -249,6 +252,23 @@ class Job:
             rig.counts["failed calls that took effect" if each["error"] else "results"] += 1
         if rig.faults:
             rig.notes.append(f"See {self.folder}")
+
+
+class AnchoredJob(Job):
+    """Its first process goes on whatever befalls the others, even alone."""
+
+    sizes = (2, 3, 4, 5, 6)
+    anchor = 0
+
+    def suffer_absence(self, how: str) -> None:
+        if how != "freeze":
+            return super().suffer_absence(how)
+        self.freeze(frozen := self.draw.choice([[0], self.some(self.size - 1)]))
+        time.sleep(SILENCE + self.draw.uniform(-0.3, 2))
+        if frozen != [0]:
+            since = time.monotonic()
+            self.rig.expect(wait_for(lambda: self.working(since), PATIENCE), "the anchor did not go on")
+        return self.repair()
 
 
 class TrainingJob(Job):
@@ -279,12 +299,17 @@ def check(rig: Rig, kind: type[Job] = Job, faults: Sequence[str] = (*FROM_OUTSID
         if not rig.running():
             return
         size, chosen = draw.choice(kind.sizes), list(itertools.islice(supply, FAULTS_IN_A_JOB))
-        hosts = draw.choice([size, size, (size + 1) // 2])
+        hosts = draw.choice([size, size, max(2, (size + 1) // 2)])
         nics = draw.choice([2, 2, 3]) if set(chosen) & set(NIC_FAULTS) else 1
         with Rails(rig, hosts, nics, loss=draw.choice([0, 0, 0.01])) as rails:
             job = kind(rig, rails, size, str(trial))
             job.run(chosen)
             job.judge()
+
+
+def check_anchored(rig: Rig) -> None:
+    deaths = ["kill several", "kill in a change", "kill while growing"]
+    check(rig, AnchoredJob, [*CUTS, *ORDERS, *deaths, "freeze", "storm"])
 
 
 def check_elastic(rig: Rig) -> None:

@@ -27,7 +27,7 @@ NAMES = ["all_reduce"] * 3 + ["reduce", "broadcast", "all_gather", "gather", "sc
 NAMES += ["barrier"]
 
 plan: dict[str, Any] = json.loads(sys.argv[1])
-folder, process = Path(plan["folder"]), plan["process"]
+folder, process, anchor = Path(plan["folder"]), plan["process"], plan["anchor"]
 ramp = np.arange(1, plan["elements"] + 1, dtype=np.uint64)
 
 
@@ -91,18 +91,18 @@ def next_generation(group: Group) -> Group | None:
         if is_ordered("leave"):
             group.close()
             return None
-        excluded = [(group.rank + 1) % group.size] * is_ordered("exclude")
+        excluded = [(group.rank + 1) % group.size or int(anchor == 0)] * is_ordered("exclude")
         if excluded or is_ordered("abort"):
             group.abort("it was told to")
         if False in [call.wait() for call in calls]:
             if is_ordered("wait"):
                 wait_for(lambda: is_ordered("go"), math.inf)
-            following = group.shrink(excluded)
+            following = group.shrink(excluded, anchor=anchor)
             break
         show_progress(folder, process, place(group))
         if newcomers := int(calls[-1].waiting[0]):
             (folder / "growing").touch()
-            following = group.grow(min(newcomers, 8), patience=0.2)
+            following = group.grow(min(newcomers, 8), patience=0.2, anchor=anchor)
         time.sleep(0.002)
     for call in calls:
         call.note(call.operation.took_effect)
@@ -113,7 +113,7 @@ def take_part(group: Group | None) -> None:
     last = None
     while group is not None:
         change = {"previous_ranks": group.previous_ranks, "previous_collectives": group.previous_collectives}
-        note("generation", last=last, **change, **place(group))
+        note("generation", last=last, process=process, anchor=anchor, **change, **place(group))
         last = group.generation
         with group:
             group = next_generation(group)
@@ -127,7 +127,7 @@ def main() -> None:
         try:
             take_part(group or Group.join(endpoint, plan["others"], **options))
         except taketurns.Error as error:
-            note("out", error=type(error).__name__, text=str(error))
+            note("out", process=process, anchor=anchor, error=type(error).__name__, text=str(error))
         group = None
         time.sleep(0.3)
 

@@ -111,6 +111,10 @@ class Network(Namespaces):
     def ip(host: int) -> str:
         return f"10.0.{host}.2"
 
+    def member(self, host: int, port: int = PORT) -> str:
+        """As a group lists it."""
+        return f"{self.ip(host)}:{port}"
+
     def sender_address(self) -> str:
         return f"0.0.0.0:{PORT}"
 
@@ -146,7 +150,7 @@ class Network(Namespaces):
 
     def filter(self, *rules: str) -> float:
         """Replaces the router's rules for UDP. Returns when that took effect."""
-        script = "flush ruleset; add table ip t; add chain ip t c { type filter hook forward priority 0; }\n"
+        script = "add table ip t; add chain ip t c { type filter hook forward priority 0; }; flush chain ip t c\n"
         script += "".join(f"add rule ip t c ip protocol udp {rule}\n" for rule in rules)
         subprocess.run([*map(str, self._entry(self._router)), "nft", "-f", "-"], input=script, text=True, check=True)
         return time.monotonic()

@@ -4,10 +4,13 @@ import json
 from collections.abc import Callable
 from pathlib import Path
 
+import attempts
 import collectives
 import flights
 import generation_record
 import nccl
+import replicas
+import runs
 from relay import Relay
 from rig import Event, Rig, events, free_address, wait_for
 from streams import Pair
@@ -53,15 +56,27 @@ def check_generations(rig: Rig) -> None:
         ("WRONG result", "call", call | {"result": [None]}),
         ("DROPPED", "call", call | {"took_effect": False}),
         ("LATER", "call", call | {"index": 1}),
+        ("without its ANCHOR", "generation", first | {"anchor": 0, "process": 1}),
+        ("ANCHOR was left out", "out", {"anchor": 0, "process": 0, "error": "ExcludedError"}),
         ("WEIGHTS", "step", step | {"after": 12}),
         ("WEIGHTS", "step", step | {"number": 2}),
     ]:
         faults = generation_record.broken_promises(record | {what: [*record[what], forged]})
         rig.counts["planted faults found"] += rig.expect(words in "".join(faults), f"{forged} went unseen")
+    for words, calls, changed in ("WRONG result", [call | {"result": [1]}], 0), ("CHANGED", [call], 1):
+        faults = replicas.broken_promises(record | {"call": calls}, [{"changed": changed}])
+        rig.counts["planted faults found"] += rig.expect(words in "".join(faults), f"{words} went unseen")
+
+
+def check_times(rig: Rig) -> None:
+    late = {"over_equal_share_bound": 1, "worst_over_equal_share": 1.6, "trusted": True}
+    expect_found(rig, "a late burst", "over the", lambda: runs.judge_bounds(rig, "", late, ["equal_share"]))
+    expect_found(rig, "a lack of gain", "NOT FASTER", lambda: runs.judge_gain(rig, "", 1.295, 1.3, 1))
 
 
 def check(rig: Rig) -> None:
     check_generations(rig)
+    check_times(rig)
     with Relay(free_address(), rig.seed) as relay:
         pair = Pair(rig, relay, "cursor", 1, 10_000, pause=0.005)
         rig.expect(wait_for(lambda: len(events(pair.ledger(0), "got")) > 20, 60), "no data")
@@ -71,8 +86,12 @@ def check(rig: Rig) -> None:
     for name, (forge, words) in IN_A_LEDGER.items():
         write(pair.ledger(0), forge(true_record))
         expect_found(rig, name, words, lambda: pair.judge_record(complete=True))
+    stale, successor = true_record[:8], true_record[5:]
+    expect_found(rig, "a stale receiver", "REPLACED", lambda: attempts.judge_replaced(rig, stale, successor))
     write(log := rig.folder / "group.log", [{"what": "result", "size": 1, "right": False}])
     expect_found(rig, "a wrong sum", "WRONG", lambda: collectives.judge(rig, log))
+    write(log, [{"what": "bits", "size": 400, "crc": crc} for crc in (1, 2)])
+    expect_found(rig, "a sum that varies", "BITS", lambda: collectives.judge(rig, log))
     result = {"what": "result", "size": 1, "right": True, "calls": 1, "step": "0"}
     write(log, [result | {"bits": {"0": crc}} for crc in (1, 2)])
     expect_found(rig, "unlike averages", "BITS", lambda: flights.judge(rig, log))

@@ -5,6 +5,8 @@ import json
 import os
 import random
 import sys
+import zlib
+from array import array
 from typing import Any
 
 import content
@@ -14,16 +16,25 @@ from rig import note
 
 plan: dict[str, Any] = json.loads(sys.argv[1])
 rank, ranks = plan["rank"], len(plan["members"])
-pool = content.pool(plan["seed"]).translate(bytes(range(32)) * 8)  # Eight such bytes add with no carry.
+pool = content.pool(plan["seed"]).translate(bytes(range(8)) * 32 if ranks > 8 else bytes(range(32)) * 8)  # No carries.
 
 
 def total(parts: list[bytes]) -> bytes:
     return sum(int.from_bytes(part, "little") for part in parts).to_bytes(len(parts[0]), "little")
 
 
+def repeat_a_sum(group: taketurns.Group, size: int) -> None:
+    """Its bits depend on the order of the additions. The group measures its rate, and may change the plan for that."""
+    terms = array("f", [random.Random(f"{rank} {index}").uniform(-1, 1) for index in range(100)]) * (size // 400)
+    group.all_reduce(terms, "sum")
+    note("bits", size=size, crc=zlib.crc32(terms))
+
+
 def play(group: taketurns.Group, step: int) -> tuple[str, int, bool]:
     draw = random.Random(f"{plan['seed']}/{step + plan.get('first_step', 0)}")
-    block = draw.choice([1, draw.randrange(1, 9000), draw.randrange(1, 2 << 20)])
+    block = draw.choice([1, draw.randrange(1, 9000), draw.randrange(1, plan.get("largest", 2 << 20))])
+    if plan.get("repeats") and draw.random() < 0.5:
+        repeat_a_sum(group, draw.choice(plan["repeats"]))
     inputs = [pool[offset : offset + block * ranks] for offset in draw.sample(range(1 << 20), ranks)]
     my_blocks = [part[rank * block : (rank + 1) * block] for part in inputs]
     data = bytearray(inputs[rank])
@@ -63,6 +74,8 @@ def main() -> None:
             for step in itertools.count():
                 kind, size, right = play(group, step)
                 note("result", rank=rank, step=step, kind=kind, size=size, right=right)
+                if step == rank == 0 and plan.get("repeats"):
+                    note("sites", found=any("has found" in event.message for event in endpoint.events()))
                 if step + 1 == plan.get("steps"):
                     os._exit(0)  # With no goodbye.
         except taketurns.Error as error:

@@ -23,7 +23,8 @@ pool = memoryview(content.pool(plan["seed"]))
 durable, seekable = plan["kind"] != "ephemeral", plan["kind"] == "seekable"
 settings: dict[str, Any] = {"state_folder": plan["state"], "mtu": plan["mtu"]} | plan.get("settings", {})
 endpoint = api.Endpoint(api.Key.from_file(plan["key"]), plan["listen"], **settings)
-options: dict[str, Any] = {"durable": durable, "no_rivals": True, "seekable": seekable, "timeout": plan["timeout"]}
+options: dict[str, Any] = {"durable": durable, "seekable": seekable, "timeout": plan["timeout"]}
+options |= plan.get("statement", {"no_rivals": True})
 options["accepts_new_peer"] = plan.get("loses_state", False)  # Each process is killed before its successor starts.
 opened: dict[int, taketurns.Sender | taketurns.Receiver] = {}
 
@@ -102,6 +103,8 @@ def send(stream: int) -> None:
             data = payload(stream, number)
             if plan.get("altered") == [stream, number]:
                 data = memoryview(bytes(data[:-1]) + bytes([data[-1] ^ 1]))
+            if "statement" in plan and Path(plan["ledgers"]).with_name(f"{os.getpid()}.replaced").exists():
+                data = memoryview(b"from a replaced sender")
             note("queued", stream=stream, number=number, acked=sender.acknowledged.messages)
             if (
                 reused and number % 8 == 7 and not plan["step"]

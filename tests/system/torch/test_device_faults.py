@@ -269,3 +269,63 @@ def save_during_a_call(call):
 @pytest.mark.parametrize("call", ["sum", "message"])
 def test_a_tensor_stays_as_it_is_during_a_signal_handler(call):
     ranks.run(save_during_a_call, 2, call)
+
+
+def write_during_sums():
+    """The second sum waits for the first one's rate, and has asked for none of its data."""
+    os.environ["TAKETURNS_INTERFACE"] = f"127.0.0.1{os.environ['RANK']}"  # Only three hosts measure rates.
+    _, data = join()
+    tensors = [data, data.clone()]
+
+    def overwrite(*_):
+        for tensor in tensors:
+            tensor.zero_()
+        late_device.synchronize()
+        ranks.tell("written")
+
+    if dist.get_rank() > 0:
+        ranks.hear("written")
+    works = [dist.all_reduce(tensor, async_op=True) for tensor in tensors]
+    if dist.get_rank() == 0:
+        signal.signal(signal.SIGUSR1, overwrite)
+        signal.raise_signal(signal.SIGUSR1)
+    for work, tensor in zip(works, tensors, strict=True):
+        work.wait()
+        assert torch.equal(tensor.cpu(), 3 * VALUES)
+    dist.destroy_process_group()
+
+
+def test_what_a_signal_handler_writes_enters_no_sum():
+    ranks.run(write_during_sums, 3, TAKETURNS_SHARED_MEMORY="0")
+
+
+def leave_kernels_behind(is_awaited):
+    """The result arrives during the handler, whose kernels run only after it has returned or waited."""
+    _, data = join()
+
+    def swap(*_):
+        ranks.tell("handling")
+        ranks.hear("done")
+        late_device.sleep(0.5)
+        saved.copy_(data)
+        data.copy_(saved)
+        if is_awaited:
+            work.wait()
+
+    if dist.get_rank() == 0:
+        saved = torch.empty_like(data)
+        signal.signal(signal.SIGUSR1, swap)
+        work = dist.all_reduce(data, async_op=True)
+        signal.raise_signal(signal.SIGUSR1)
+        work.wait()
+        assert torch.equal(saved.cpu(), VALUES) and torch.equal(data.cpu(), 2 * VALUES)
+    else:
+        ranks.hear("handling")
+        dist.all_reduce(data)
+        ranks.tell("done")
+    dist.destroy_process_group()
+
+
+@pytest.mark.parametrize("is_awaited", [False, True])
+def test_a_result_follows_the_kernels_of_a_signal_handler(is_awaited):
+    ranks.run(leave_kernels_behind, 2, is_awaited)

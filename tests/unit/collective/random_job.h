@@ -18,11 +18,24 @@ class RandomJob : public SimulatedJob {
   static constexpr uint64_t kFirstSeedWithSites = 2'000'000'000;
   /// These begin each stage with five like sums. Only measured sizes get slices, and only untimed calls are patient.
   static constexpr uint64_t kFirstSeedWithRepeats = 3'000'000'000;
+  /// These repeat a call of any kind that has a grid or a tree, at several sites too.
+  static constexpr uint64_t kFirstSeedWithEveryPlan = 4'000'000'000;
 
   struct Step {
-    enum class Kind : uint8_t { barrier, all_reduce, broadcast, all_to_all, message, message_from_anybody };
+    enum class Kind : uint8_t {
+      barrier,
+      all_reduce,
+      broadcast,
+      all_to_all,
+      message,
+      message_from_anybody,
+      reduce,
+      all_gather,
+      reduce_scatter,
+    };
 
-    bool is_collective() const { return kind < Kind::message; }
+    bool is_collective() const { return kind != Kind::message && kind != Kind::message_from_anybody; }
+    bool has_blocks() const { return kind == Kind::all_to_all || kind >= Kind::all_gather; }
     bool involves(int rank) const { return is_collective() || rank == from || rank == to; }
 
     Kind kind;
@@ -59,7 +72,8 @@ class RandomJob : public SimulatedJob {
         random(Random(seed).branch("program")),
         is_over(size),
         progress_(size),
-        has_repeats_(seed >= kFirstSeedWithRepeats) {
+        has_repeats_(seed >= kFirstSeedWithRepeats),
+        has_every_plan_(seed >= kFirstSeedWithEveryPlan) {
     refuses = [](int) { return true; };
     for (size_t index = 0; index < stage_count; ++index) stages.push_back(draw_stage(index));
     for (int rank = 0; rank < size; ++rank) continue_with(rank, 0, 0);
@@ -96,10 +110,12 @@ class RandomJob : public SimulatedJob {
     const auto input_of = [&](int rank, int block) { return input(record.stage, record.step, rank, block); };
     std::vector<Numbers> all;
     all.reserve(size());
-    const int block = step.kind == Step::Kind::all_to_all ? record.rank : 0;
+    using enum Step::Kind;
+    const int block = step.has_blocks() && step.kind != all_gather ? record.rank : 0;
     for (int rank = 0; rank < size(); ++rank) all.push_back(input_of(rank, block));
-    if (step.kind == Step::Kind::all_to_all) return record.outputs == all;
-    return record.outputs[0] == (step.kind == Step::Kind::all_reduce ? sum_of(all) : all[step.from]);
+    if (step.kind == all_to_all || step.kind == all_gather) return record.outputs == all;
+    if (step.kind == reduce) return record.outputs[0] == (record.rank == step.from ? sum_of(all) : all[record.rank]);
+    return record.outputs[0] == (step.kind == all_reduce || step.kind == reduce_scatter ? sum_of(all) : all[step.from]);
   }
 
   std::string describe(const Record& record) const {
@@ -141,10 +157,11 @@ class RandomJob : public SimulatedJob {
 
   static SimulatedSites sites_for(uint64_t seed) {
     if (seed < kFirstSeedWithSites) return {};
-    if (seed >= kFirstSeedWithRepeats) return {.hop = seed % 3 == 0 ? 300us : 20us};
+    const Duration hop = seed >= kFirstSeedWithRepeats && seed % 3 == 0 ? 300us : 20us;
     Random random = Random(seed).branch("sites");
+    if (seed >= kFirstSeedWithRepeats && (seed < kFirstSeedWithEveryPlan || random.chance(0.4))) return {.hop = hop};
     const bool are_stated = random.chance(0.5);
-    return {2 + static_cast<int>(random.below(2)), are_stated, are_stated && random.chance(0.5) ? 0ms : 12ms};
+    return {2 + static_cast<int>(random.below(2)), are_stated, are_stated && random.chance(0.5) ? 0ms : 12ms, hop};
   }
 
   // Collectives come early, so that some ranks finish long before others.
@@ -152,8 +169,16 @@ class RandomJob : public SimulatedJob {
     Stage stage{index == 0 || random.chance(0.6) ? "world" : fmt::format("stage {}", index)};
     if (has_repeats_) {
       const size_t count = sites.hop > 20us || random.chance(0.5) ? 70'000 : 10'000;
+      Step step{Step::Kind::all_reduce, 0, 1, count, true, std::vector<Duration>(size())};
+      if (has_every_plan_) {
+        using enum Step::Kind;
+        step.kind = std::array{all_reduce, broadcast, reduce, all_gather, reduce_scatter}[random.below(5)];
+        step.from = any_rank();
+        step.count /= step.has_blocks() ? size() : 1;
+        step.is_awaited = random.chance(0.5);
+      }
       while (stage.steps.size() < 5) {
-        stage.steps.push_back({Step::Kind::all_reduce, 0, 1, count, true, std::vector<Duration>(size())});
+        stage.steps.push_back(step);
         stage.steps.back().think[any_rank()] = random.up_to(2ms);
       }
     }
@@ -200,7 +225,7 @@ class RandomJob : public SimulatedJob {
   void call(int rank, size_t stage, size_t number) {
     Record& record = records.emplace_back(Record{rank, stage, number, now()});
     const Step& step = step_of(record);
-    for (int block = 0; block < (step.kind == Step::Kind::all_to_all ? size() : 1); ++block)
+    for (int block = 0; block < (step.has_blocks() ? size() : 1); ++block)
       record.inputs.push_back(input(stage, number, rank, block));
     record.outputs = record.inputs;
     const Completion completion{kLongTimeout,
@@ -223,6 +248,15 @@ class RandomJob : public SimulatedJob {
       case Step::Kind::all_to_all:
         return group.submit(planner(rank).all_to_all(blocks<Input>(record.inputs), blocks<Output>(record.outputs)),
                             completion);
+      case Step::Kind::reduce:
+        return group.submit(planner(rank).reduce(data, DataType::int32, Reduction::sum, step.from), completion);
+      case Step::Kind::all_gather:
+        return group.submit(planner(rank).all_gather(bytes(record.inputs[0]), blocks<Output>(record.outputs)),
+                            completion);
+      case Step::Kind::reduce_scatter:
+        return group.submit(
+            planner(rank).reduce_scatter(blocks<Input>(record.inputs), data, DataType::int32, Reduction::sum),
+            completion);
       default:
         if (rank == step.from) return group.send(data, step.to, tag, {}, completion);
         return group.receive(data, step.kind == Step::Kind::message ? step.from : Group::kAnySource, tag, {},
@@ -283,6 +317,7 @@ class RandomJob : public SimulatedJob {
   uint64_t operations_ended_ = 0;
   std::vector<Progress> progress_;
   const bool has_repeats_;
+  const bool has_every_plan_;
 };
 
 }  // namespace taketurns::collective

@@ -45,6 +45,7 @@ class ContestOfAFlow : public testing::Test {
                                 .quiet_level = kLevel,
                                 .share = rate,
                                 .peak = peak_,
+                                .loss_markup = loss_markup_,
                                 .trunks = trunks_});
     drains_ += !was_draining && is_draining() ? 1 : 0;
     has_competed_ |= contest_->competes();
@@ -111,6 +112,7 @@ class ContestOfAFlow : public testing::Test {
   FlowSample flow_{.packet = Bytes(1500)};
   Rate peak_ = kLink;
   Duration level_ = kLevel;
+  double loss_markup_ = 1;
   int trunks_ = 1;
   std::optional<Contest> contest_;
   int drains_ = 0;
@@ -345,8 +347,33 @@ TEST_F(ContestOfAFlow, GivesWayToLastingLossSoonerAtTheStartOfABurst) {
     return sum / 1000;
   };
   const double late = claim_after_loss(90);
-  EXPECT_LT(late, 0.7);
+  EXPECT_LT(late, 0.55);
   EXPECT_LT(claim_after_loss(10), 0.85 * late);
+}
+
+TEST_F(ContestOfAFlow, CompetesOnAFastLinkIfLossStarvesItThoughItsDrainsSucceed) {
+  peak_ = kLink * 5;
+  for (const double markup : {2, 10}) {
+    begin();
+    loss_markup_ = markup;
+    meet(500ms, 400us, 0us, 0.02);
+    EXPECT_EQ(has_competed_, markup == 10);
+  }
+}
+
+TEST_F(ContestOfAFlow, KeepsHalfOfAFastLinkIfSlowingDownLeavesItsLossHeavy) {
+  for (const int links : {1, 5}) {
+    begin();
+    peak_ = kLink * links;
+    meet(200ms, 3ms, 3ms, 0.01);
+    double most = 0;
+    for (int each = 0; each < 3000; ++each) {
+      meet(1ms, 3ms, 3ms, 0.01);
+      lose(25);
+      if (each >= 2000 && !is_draining()) most = std::max(most, claim() / links);
+    }
+    EXPECT_EQ(most >= 0.49, links == 5) << most;
+  }
 }
 
 TEST_F(ContestOfAFlow, YieldsAgainOnceDrainsSucceed) {
@@ -415,6 +442,14 @@ TEST_F(ContestOfAFlow, CompetesAtTheFirstOverflowOfALongQueueOnlyAsANewcomer) {
     lose(1);
     EXPECT_EQ(contest_->competes(), is_new);
   }
+}
+
+TEST_F(ContestOfAFlow, DoesNotCompeteAtTheOverflowThatEndsItsOpeningOnALongPath) {
+  peak_ = kLink / 10;
+  meet(10ms, [] { return Path{0ms, 0.01, 1ms}; });
+  meet(10ms, [] { return Path{4ms, 0.01, 1ms}; });
+  lose(1);
+  EXPECT_FALSE(has_competed_ || contest_->competes());
 }
 
 TEST_F(ContestOfAFlow, CompetesBesideASawtoothThatEmptiesBeforeAnyDrainIsDue) {

@@ -51,14 +51,14 @@ struct HalfwayWorker : StandingWorker {
 };
 
 TEST(JobStanding, NeedsNewsOnlyWhileItLosesTime) {
-  EXPECT_FALSE(HalfwayWorker().job.is_losing_time());
+  EXPECT_FALSE(HalfwayWorker().job.needs_news());
   HalfwayWorker late(2ms);
-  EXPECT_TRUE(late.job.is_losing_time());
+  EXPECT_TRUE(late.job.needs_news());
   HalfwayWorker in_a_ring(2ms);
   in_a_ring.job.on_report(&late, late.job.report(late.now).value(), late.now);
-  EXPECT_FALSE(in_a_ring.job.is_losing_time());
+  EXPECT_FALSE(in_a_ring.job.needs_news());
   late.deliver(late.part, 5'000'000, late.now + 5ms);
-  EXPECT_FALSE(late.job.is_losing_time());
+  EXPECT_FALSE(late.job.needs_news());
 }
 
 TEST(JobStanding, YieldsForAWhileToNewsOfTheSameBurstAndToNoOther) {

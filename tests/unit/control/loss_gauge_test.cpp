@@ -54,6 +54,19 @@ TEST_F(GaugedLoss, ThatSlowingDownCuresIsAPolicersUntilItHasLongBeenCalm) {
   EXPECT_EQ(gauge_.verdict(), none);
 }
 
+TEST_F(GaugedLoss, ThatOneAckReportsBehindAQueueIsAnOverflow) {
+  send(100, 1e4, 0, 5ms);
+  for (int packet = 0; packet < 200; ++packet) gauge_.on_lost(1, now_ + packet * 100us, now_ + 20ms);
+  EXPECT_EQ(gauge_.verdict(), none);
+}
+
+TEST_F(GaugedLoss, ThatGoesOnBehindAStandingQueueWasNoPolicers) {
+  send(500, 2e4, 0.5);
+  ASSERT_EQ(gauge_.verdict(), policer);
+  send(200, 1e4, 0.2, 5ms);
+  EXPECT_EQ(gauge_.verdict(), none);
+}
+
 TEST_F(GaugedLoss, ThatOutlastsSlowingDownIsACablesUntilItEnds) {
   send(1000, 1e4, 0.3);
   EXPECT_NE(gauge_.verdict(), cable);

@@ -65,6 +65,18 @@ TEST_F(NoiseOfPath, FadesOnceTheHostIsQuiet) {
   EXPECT_LT(noise_.mean(), 5e-6);
 }
 
+// A high level makes batches large and their timings sparse, which must not keep it high.
+TEST_F(NoiseOfPath, FadesInAFlowThatTimesFewBatches) {
+  play(5000, [](int packet) { return (4 - packet % 5) * kGap; });
+  const double noisy = noise_.swing();
+  path_.since_last_batch = path_.arrival_gap = 2ms;
+  for (int batch = 0; batch < 2000; ++batch) {
+    path_.sent += path_.since_last_batch;
+    noise_.on_sample(path_, 3e-3, 125e6, 125e6, kTrip + 3e-3);
+  }
+  EXPECT_LT(noise_.swing(), noisy / 10);
+}
+
 /// What a flow measures that times one in `every` of the packets of a path with the same jitter.
 double noise_at_a_rate(int every) {
   const Params params;

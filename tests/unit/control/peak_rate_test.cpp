@@ -16,7 +16,7 @@ class Peak : public testing::Test {
     for (int packet = 0; packet < packets; ++packet) {
       now_ += 1500 / rate;
       peak_.on_received(1500);
-      peak_.on_sample({now_, now_, 100e-6, 24'000, has_queue, is_searching});
+      peak_.on_sample({now_, now_, 100e-6, 24'000, has_queue, is_searching, has_several_links_});
     }
   }
 
@@ -34,6 +34,7 @@ class Peak : public testing::Test {
 
   PeakRate peak_;
   double now_ = 0;
+  bool has_several_links_ = false;
 };
 
 TEST_F(Peak, IsNotFooledByAShapersBucket) {
@@ -46,6 +47,16 @@ TEST_F(Peak, ForgetsABucketThatItBelievedAtFirst) {
   EXPECT_GT(peak_.get(), 2 * kLink);
   for (int burst = 0; burst < 5; ++burst) pass_a_shaper(false);
   EXPECT_NEAR(peak_.get() / kLink, 1, 0.05);
+}
+
+TEST_F(Peak, IsNotFooledByOneLinksBucketWhileAnotherHasAQueue) {
+  has_several_links_ = true;
+  deliver(128e3, 7 * kLink, false, /*is_searching=*/true);
+  for (int round = 0; round < 10; ++round) {
+    deliver(1e6, kLink, true);
+    deliver(64e3, 7 * kLink, true);
+  }
+  EXPECT_LT(peak_.get(), 1.5 * kLink);
 }
 
 TEST_F(Peak, FindsARateThatLastsWithoutAQueue) {

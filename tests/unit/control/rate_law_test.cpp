@@ -24,7 +24,7 @@ class SharedQueue {
     Rate nic = Rate::bits_per_second(10e9);
     Duration round_trip = 200us;
     Duration bunching{};  ///< Its receiver holds every other packet for this long.
-    bool own_class = false;
+    Duration deafness{};  ///< Its Acks are held for this long, in every three times that.
   };
 
   SharedQueue(Rate rate, std::initializer_list<Sender> senders, Duration noise = {}) : rate_(rate), noise_(noise) {
@@ -36,9 +36,7 @@ class SharedQueue {
   void set_bucket(Bytes size) { bucket_ = size; }
   Allowance allowance() const { return flows_.front().law.allowance(now_); }
   void add(const Sender& sender) {
-    flows_.emplace_back(
-        sender,
-        FlowSetup{.params = params_, .policy = Policy::fair, .nic_rate = sender.nic, .own_class = sender.own_class});
+    flows_.emplace_back(sender, FlowSetup{.params = params_, .policy = Policy::fair, .nic_rate = sender.nic});
   }
 
   /// Returns each flow's part of the link's rate. While the link `is_cut`, it loses everything.
@@ -106,6 +104,8 @@ class SharedQueue {
 
   Bytes take_acks(Flow& flow) {
     Bytes delivered;
+    const Duration deafness = flow.sender.deafness;
+    if (deafness > Duration{} && now_.time_since_epoch() / deafness % 3 == 0) return delivered;
     for (; !flow.in_flight.empty() && flow.in_flight.front().acked <= now_; flow.in_flight.pop_front()) {
       const Packet& packet = flow.in_flight.front();
       const size_t has_arrived = packet.fate == Fate::delivered ? 1 : 0;
@@ -157,14 +157,15 @@ TEST(RateLaw, GivesEqualSharesWhateverNicTheFlowsState) {
 }
 
 // The first flow has had a fast link to itself, and the second has only ever had a share of a slow one. This judges
-// the price alone, with a queue too short for drains. A link that slows down can also begin a contest.
+// the price alone, with a queue too short for drains.
 TEST(RateLaw, GivesEqualSharesWhateverRateTheFlowsHaveMeasured) {
-  for (const double times : {1.0, 2.0, 2.9}) {
-    SharedQueue link(kSharedRate * times, {{.weight = 0.08, .own_class = true}});
+  for (const double times : {1.0, 2.9, 12.5}) {
+    const SharedQueue::Sender sender{.weight = 0.08, .nic = kSharedRate * 50};
+    SharedQueue link(kSharedRate * times, {sender});
     link.run(50ms);
     link.set_rate(kSharedRate);
     link.run(50ms);
-    link.add({.weight = 0.08, .own_class = true});
+    link.add(sender);
     EXPECT_NEAR(ratio_of_shares(std::move(link)), 1, 0.1) << times;
   }
 }
@@ -179,10 +180,27 @@ TEST(RateLaw, DoublesItsRateInEachRoundTripAtFirst) {
   EXPECT_GT(link.run(40ms)[0], 0.9);
 }
 
+// The first targets of a burst are as low as these weights make them.
+TEST(RateLaw, StartsAsQuicklyOnALongPathWhoseHostsAreALittleLate) {
+  for (const double weight : {0.001, 0.003, 0.01}) {
+    SharedQueue link(kSharedRate, {{.weight = weight, .round_trip = 20ms}}, 300us);
+    link.run(12 * 20ms);
+    EXPECT_GT(link.run(40ms)[0], 0.8) << weight;
+  }
+}
+
 TEST(RateLaw, FillsALinkWhoseNoiseIsFarAboveTheQuietLevel) {
   SharedQueue link(kSharedRate / 10, {{.weight = 0.1, .round_trip = 2ms}}, 500us);
   link.run(500ms);
   EXPECT_GT(link.run(1s)[0], 0.9);
+}
+
+TEST(RateLaw, FillsALinkWhileTheAcksOfANoisyHostStall) {
+  for (const Duration deafness : {10ms, 13ms, 16ms}) {
+    SharedQueue link(Rate::bits_per_second(200e6), {{.weight = 0.02, .round_trip = 2ms, .deafness = deafness}}, 100us);
+    link.run(1s);
+    EXPECT_GT(link.run(1s)[0], 0.92) << to_string(deafness);
+  }
 }
 
 TEST(RateLaw, PollsOnlyWhereItsLinkIsFastBeyondABucket) {
@@ -193,6 +211,39 @@ TEST(RateLaw, PollsOnlyWhereItsLinkIsFastBeyondABucket) {
     link.run(100ms);
     EXPECT_EQ(link.allowance().wants_polling, gbits > 3);
   }
+}
+
+/// A flow sends a small burst at once, and its only timing comes after 60 ms. Says whether the loss of its tail counts.
+bool counts_a_loss(Duration queue, bool hears_of_deliveries) {
+  const Params params;
+  RateLaw law({.params = params, .nic_rate = Rate::bits_per_second(10e9)});
+  const Bytes packet(1500);
+  const PathEstimate empty{
+      .has_samples = true, .smoothed_round_trip = 100us, .min_round_trip = 100us, .least_round_trip = 100us};
+  FlowSample flow{.packet = packet, .backlog = packet * 60, .path = empty};
+  law.on_resume(flow, kForever);
+  PathEstimate timing = empty;
+  timing.batch = packet;
+  timing.round_trip = 100us;
+  flow.now += 100us;
+  law.on_ack({flow, {&timing, 1}, {}});
+  const Outcome delivered{Fate::delivered, packet, Time()};
+  for (int step = 0; step < 60; ++step) {
+    flow.now += 1ms;
+    if (hears_of_deliveries && step < 59) law.on_ack({flow, {}, {&delivered, 1}});
+  }
+  timing.queueing = timing.both_ways = queue;
+  law.on_ack({flow, {&timing, 1}, {}});
+  const double before = law.weight();
+  const Outcome lost{Fate::lost, packet * 10, Time()};
+  law.on_ack({flow, {}, {&lost, 1}});
+  return law.weight() < before;
+}
+
+TEST(RateLaw, DoesNotTakeASlowLinkForAnOutage) {
+  EXPECT_FALSE(counts_a_loss(0ms, /*hears_of_deliveries=*/false));
+  EXPECT_TRUE(counts_a_loss(0ms, /*hears_of_deliveries=*/true));
+  EXPECT_TRUE(counts_a_loss(59ms, /*hears_of_deliveries=*/false));
 }
 
 TEST(RateLaw, HasItsRateAgainSoonAfterAnOutage) {

@@ -96,6 +96,16 @@ TEST(TurnPolicy, LiftsABurstAboveFairTrafficBeforeItHasLostItsSoloTime) {
   }
 }
 
+TEST(TurnPolicy, GivesALongBurstALowerFloor) {
+  const auto floor_of = [](Duration solo) {
+    WeighedJob job(solo, 3 * solo);
+    job.weight();
+    job.wait(3 * solo);
+    return job.weight();
+  };
+  EXPECT_LT(floor_of(2s), 0.6 * floor_of(200ms));
+}
+
 TEST(TurnPolicy, FavoursShortBurstsOnlyIfTheJobPauses) {
   EXPECT_GT(WeighedJob(3ms, 100ms).weight(), 5 * WeighedJob(3ms, 0ms).weight());
   EXPECT_GT(WeighedJob(3ms, 100ms).weight(), 10 * WeighedJob(100ms, 100ms).weight());
@@ -108,6 +118,38 @@ TEST(TurnPolicy, TakesTheFloorFromAFlowThatIsAheadOfItsJob) {
   const double of_slowest = job.weight();
   job.set_lead(0.1);
   EXPECT_LT(job.weight(), of_slowest / 20);
+}
+
+TEST(TurnPolicy, KeepsTheFloorWhileItsPeerReportsOnOtherWork) {
+  WeighedJob job(100ms, 300ms);
+  const auto weight_after = [&](Duration wait) {
+    job.deliver(0.2);
+    job.wait(wait);
+    job.set_lead(0.15);
+    return job.weight();
+  };
+  const auto end_with_lead = [&](double lead) {
+    job.deliver(0.7);
+    job.set_lead(lead);
+    job.weight();
+    job.deliver(0.1);
+    job.next_burst();
+  };
+  EXPECT_GT(weight_after(300ms), 2);
+  end_with_lead(0.8);
+  EXPECT_GT(weight_after(100ms), 2);
+  end_with_lead(0);
+  EXPECT_LT(weight_after(100ms), 0.1);
+}
+
+TEST(TurnPolicy, YieldsLessForALeadAmongHostsThatStall) {
+  WeighedJob job(100ms, 300ms);
+  job.deliver(0.5);
+  const double of_slowest = job.weight();
+  job.set_lead(0.15);
+  EXPECT_LT(job.weight({.noise = 20us}), of_slowest / 20);
+  EXPECT_GT(job.weight({.noise = 500us}), of_slowest / 6);
+  EXPECT_LT(job.weight({.noise = 500us}), of_slowest / 2);
 }
 
 TEST(TurnPolicy, GivesWhatPartsOfABidYieldToTheirSlowestButNeverOverAWholeBid) {

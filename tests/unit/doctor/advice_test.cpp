@@ -72,6 +72,12 @@ class Advice : public testing::Test {
   Load& load = *way.load;  // NOLINT(bugprone-unchecked-optional-access)
 };
 
+TEST_F(Advice, TellsTheDirectionsApartIfBothHostsHaveOneAddress) {
+  const std::vector<Section> sections = judge(both);
+  EXPECT_THAT(sections[2].title, HasSubstr("connecting"));
+  EXPECT_THAT(sections[3].title, HasSubstr("listening"));
+}
+
 TEST_F(Advice, SoundHostsAreAllOk) {
   EXPECT_EQ(count(judge(both), Verdict::ok), 2 * (7 + 9));
   EXPECT_THAT(to_text(judge(both)), testing::EndsWith("To change: 0. Not measured: 0.\n"));

@@ -3,6 +3,7 @@
 #include <ATen/Context.h>
 
 #include <algorithm>
+#include <thread>
 
 namespace taketurns::pytorch {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 /// Each copy costs some microseconds, so adjacent pieces are joined. But the first and the last overlap nothing.
 constexpr size_t kMaxJoinedBytes = 2 << 20;
 constexpr size_t kLeastCopies = 32;
+constexpr Duration kStreamCheck = std::chrono::microseconds(200);
 
 c10::DataPtr pinned_memory(c10::Device device, size_t size) {
   const c10::DeviceGuard guard(device);
@@ -205,8 +207,13 @@ void Mirror::finish() {
   TORCH_CHECK_WITH(DistBackendError, fault_.empty(), "taketurns: ", fault_);
 }
 
+// A call that is still queued has asked for nothing, and would later read what a signal handler has written.
 bool Mirror::hold(bool may_have_stored) {
   const std::lock_guard lock(mutex_);
+  for (const auto& [start, region] : regions_) {
+    if (region.is_read) load_once({static_cast<std::byte*>(region.memory.get()), region.home, region.size, 0});
+  }
+  if (!ways_[Copier::kToHost].due.empty()) copier_.wake(*this);
   const auto is_idle = [](const Way& way) { return way.due.empty() && way.in_flight == 0; };
   return is_held_ = is_held_ || (std::ranges::all_of(ways_, is_idle) && (may_have_stored || !has_stored_));
 }
@@ -214,6 +221,14 @@ bool Mirror::hold(bool may_have_stored) {
 void Mirror::let_go() {
   const std::lock_guard lock(mutex_);
   if (std::exchange(is_held_, false)) copier_.wake(*this);
+}
+
+void Mirror::await_current_stream() try {
+  const c10::DeviceGuard guard(device());
+  const c10::Event end = end_of(current_stream(device()));
+  while (!end.query() && !operation_->error()) std::this_thread::sleep_for(kStreamCheck);
+} catch (const std::exception& fault) {
+  note_fault(fault);
 }
 
 }  // namespace taketurns::pytorch

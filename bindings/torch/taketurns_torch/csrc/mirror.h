@@ -42,9 +42,12 @@ class Mirror final : public Staging, public Copier::Job {
   /// Stores all results, even after a failure, and waits for that. Then it frees the pinned memory.
   void finish();
 
-  /// Stores nothing until let_go(). Returns false instead if a copy is due, or if one has been made that may not.
+  /// Loads all inputs, and stores nothing until let_go(). Returns false instead if a copy is due, or if one has been
+  /// made that may not.
   bool hold(bool may_have_stored);
   void let_go();
+  /// Returns once the caller's stream has run all that it has been given, or the operation has failed.
+  void await_current_stream();
 
   uint64_t load(Input bytes) override;
   uint64_t loaded() const override { return loaded_; }

@@ -208,6 +208,8 @@ bool Task::holds_this_thread() {
 }
 
 void Task::let_go() {
+  // A handler's kernels may not have run yet, and must not meet the result.
+  if (is_held() && buffers_.mirror() != nullptr && !group_->is_inherited()) buffers_.mirror()->await_current_stream();
   std::unique_lock lock(mutex_);
   is_held_ = false;
   const std::vector<Step> steps = std::exchange(put_off_, {});
