@@ -19,7 +19,20 @@ So stated racks cost about a tenth where the ranks were in order already, and th
 - A broadcast's chunks cross between up to eight pairs of hosts, and go round the site from where they land. In the order of the chunks, each would wait on every link for one that had entered further up, which halves the rate by reckoning. So links take them in the order in which they arrive.
 - Small calls bypass congestion control, so only one rank of each site sends them across.
 
-## Finding sites
+## Why sites are no longer found
+
+Release 0.6 found sites by timing, as the next section describes. That broke two things.
+
+- A queue of 30 ms during the join [changed a sum's bits](bugs/queue-during-the-join-changed-a-sums-bits.md), with no warning.
+- The search began at a queue of 7 ms, so just when hosts were overloaded. It doubled the time in which six jobs of 50 ranks joined behind a limit on packets, from 31 s to over 60.
+
+Found sites could still have steered broadcasts, gathers and sums of integers. That keeps the search and needs two topologies for each group, and floating-point sums are what crosses. So the search is deleted.
+
+The join's first timings cost no packet, and now only choose who may warn. They have one or two samples, so that rank looks at its round trip again after the group's first large call. Among six hosts or more, round trips that are all long draw the warning too, since three sites in rotation look like that.
+
+**The cost:** a job whose ranks alternate between unnamed sites is as slow as in release 0.5, as the column "Before" below shows, until it sets `TAKETURNS_SITE`.
+
+## How release 0.6 found sites
 
 The join already times each rank's neighbours at distances of 1, 2, 4 and so on. **Wrong guess:** that those would do. With three sites in rotation, no power of two leads to a rank's own site. They also have one or two samples, which a stall can spoil.
 Timing all pairs would cost every join n² sessions. So the first samples only say whether a gap is possible, and only then does one rank of each near set time its way to up to 16 landmarks. The shortest ways that connect the hosts decide, so one good sample to one near host is enough.
@@ -40,7 +53,7 @@ A first join fails on every rank, and names two that differ. A newcomer's mistak
 
 ## What it gained
 
-Eight hosts alternate between two sites, with 300 Mbit/s and 40 ms, and nobody states a site. Each figure is one run, under release 0.5's law unless it says otherwise, on four cores that also ran the wire.
+Eight hosts alternate between two sites, with 300 Mbit/s and 40 ms, and the group knows them. Each figure is one run, under release 0.5's law unless it says otherwise, on four cores that also ran the wire.
 
 | 16 MB on real sockets, with a limit of 0.45 to 0.47 s | Before | Now | With the next law | One host at each site | Gloo with BBR |
 | --- | --- | --- | --- | --- | --- |

@@ -79,6 +79,8 @@ def play_rank(backend: str, rank: int, space: int, store: str, orders: Connectio
     ranks, cores = options.hosts * options.ranks_per_host, sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[rank % len(cores) :: ranks])
     os.environ.update(GLOO_SOCKET_IFNAME="eth0", TAKETURNS_INTERFACE="eth0")
+    if options.sites:
+        os.environ["TAKETURNS_SITE"] = str(rank // options.ranks_per_host % options.sites)
     warnings.simplefilter("ignore")
     torch.set_num_threads(1)
     dist.init_process_group(backend, f"file://{store}", rank=rank, world_size=ranks)

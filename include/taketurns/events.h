@@ -26,7 +26,7 @@ enum class EventKind : uint8_t {
   guard,             ///< The guard against competing traffic has changed its state.
   loss,              ///< A flow has sent data again, or has timed out waiting for an ack.
   policer,           ///< A policer has been found, or has gone.
-  paths,             ///< The source ports, the MTU or the acks' DSCP have changed, or a group has found its sites.
+  paths,             ///< The source ports, the MTU or the acks' DSCP have changed, or a group seems to span sites.
   stream,            ///< A stream has stalled, recovered or failed.
   long_wait,         ///< A group's operation has waited for 30 s, or twice as long as at its last such event.
   peer,              ///< A process of the job has died or is lost, or answers again.

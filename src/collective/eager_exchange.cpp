@@ -31,13 +31,13 @@ void EagerExchange::set_topology(const Topology& topology) {
   ring_neighbours_ = {topology.ahead(1), topology.ahead(-1)};
 }
 
-void EagerExchange::open_as(Call& call, uint64_t number, const Plan& plan) {
-  assert(number >= opened_);
-  opened_ = number + 1;
-  call.number_ = number;
+void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
+  assert(sequence >= opened_);
+  opened_ = sequence + 1;
+  call.sequence_ = sequence;
   call.plan_ = &plan;
-  calls_.emplace(number, &call);
-  call.barrier_.emplace(number <= kSecondPartOfJoin ? join_pattern_ : pattern_, rank_, plan.call);
+  calls_.emplace(sequence, &call);
+  call.barrier_.emplace(sequence == 0 ? join_pattern_ : pattern_, rank_, plan.call);
   if (size_ == 1) return;
 
   const auto link_to = [&](int peer) -> Call::Link& {
@@ -58,7 +58,7 @@ void EagerExchange::open_as(Call& call, uint64_t number, const Plan& plan) {
   }
   call.unverified_ = call.links_.size();
   // Streams open a few at a time. Those that every call has come first, and each rank begins the rest with its next.
-  if (number == kSecondPartOfJoin + 1) {
+  if (sequence == 1) {
     for (const int peer : ring_neighbours_) channels_.open(peer);
     for (const int peer : pattern_.sources) channels_.open(peer);
     for (const auto& recipient : pattern_.recipients) channels_.open(recipient.rank);
@@ -69,7 +69,7 @@ void EagerExchange::open_as(Call& call, uint64_t number, const Plan& plan) {
     channels_.open(link->first);
     queue(call, link->first, bytes_of(link->second.signature));
   }
-  while (!early_.empty() && early_.begin()->first == number) {
+  while (!early_.empty() && early_.begin()->first == sequence) {
     auto [peer, message] = std::move(early_.extract(early_.begin()).mapped());
     deliver(peer, std::move(message));
   }
@@ -79,30 +79,30 @@ void EagerExchange::read(int peer) {
   bool is_awaited = false;
   while (std::optional<Message> message = channels_.receive(peer)) {
     Input bytes = message->payload.bytes;
-    const auto [number, is_token] = take_header<Header>(bytes);
-    is_awaited |= is_token != 0 || number == kSecondPartOfJoin;  // That part times the acknowledgements.
-    if (number < opened_) {
+    const auto [sequence, is_token] = take_header<Header>(bytes);
+    is_awaited |= is_token != 0;
+    if (sequence < opened_) {
       deliver(peer, std::move(message->payload));
     } else {
-      early_.emplace(number, std::pair(peer, std::move(message->payload)));
+      early_.emplace(sequence, std::pair(peer, std::move(message->payload)));
     }
   }
   channels_.commit(peer, is_awaited);
 }
 
 void EagerExchange::deliver(int peer, Payload message) {
-  const auto [number, is_token] = take_header<Header>(message.bytes);
+  const Header header = take_header<Header>(message.bytes);
+  const uint64_t sequence = header.sequence;
   const auto self = [this] { return membership_.name(rank_); };
-  const auto entry = calls_.find(number);
+  const auto entry = calls_.find(sequence);
   // All ranks agreed on a call that has finished. Only a barrier finishes without its signatures, and this is one of
   // them.
   if (entry == calls_.end()) return;
   Call& call = *entry->second;
-  const uint64_t sequence = std::max(number, kSecondPartOfJoin) - 1;
   const auto mismatch = [&](const Signature& own, const Signature& other) {
     return mismatch_in(sequence, describe_mismatch(own, other, self(), membership_.name(peer)));
   };
-  if (is_token != 0) {
+  if (header.is_token != 0) {
     const auto token = take_header<ClosingBarrier::Token>(message.bytes);
     if (!message.bytes.empty()) {
       if (const auto other = take_header<Signature>(message.bytes); !agree(call.plan_->call, other))
@@ -164,7 +164,7 @@ void EagerExchange::queue(Call& call, int peer, Input bytes) {
   const auto append = [&](Input more) { outbound.insert(outbound.end(), more.begin(), more.end()); };
   if (outbound.empty()) {
     call.unflushed_.push_back(peer);
-    append(bytes_of(Header{call.number_}));
+    append(bytes_of(Header{call.sequence_}));
   }
   append(bytes);
 }
@@ -181,7 +181,7 @@ void EagerExchange::flush(Call& call) {
 bool EagerExchange::pass_barrier(Call& call) {
   assert(call.unflushed_.empty());
   while (const std::optional<int> peer = call.barrier_->next_to_tell()) {
-    const TokenMessage message{{call.number_, 1}, call.barrier_->known()};
+    const TokenMessage message{{call.sequence_, 1}, call.barrier_->known()};
     const Signature& own = call.plan_->call;
     channels_.send(*peer, encode_message(message, own.kind == CallKind::barrier ? bytes_of(own) : Input()));
     call.tokens_sent_.emplace_back(*peer, channels_.messages_sent(*peer));

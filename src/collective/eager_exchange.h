@@ -39,7 +39,7 @@ class EagerExchange {
       std::vector<std::byte> outbound;  // Steps to one peer that are ready together share a message.
     };
 
-    uint64_t number_ = 0;
+    uint64_t sequence_ = 0;
     const Plan* plan_ = nullptr;
     std::map<int, Link> links_;
     std::vector<int> unflushed_;  // Peers with outbound bytes.
@@ -55,10 +55,8 @@ class EagerExchange {
   /// Call it once, between the join and the next call.
   void set_topology(const Topology& topology);
   /// Calls must be opened in the order of their sequence numbers. The plan must outlive the call.
-  void open(Call& call, uint64_t sequence, const Plan& plan) { open_as(call, sequence == 0 ? 0 : sequence + 1, plan); }
-  /// All ranks open one or none, before the join ends. It has no barrier, and need not be closed.
-  void open_second_part_of_join(Call& call, const Plan& plan) { open_as(call, kSecondPartOfJoin, plan); }
-  void close(const Call& call) { calls_.erase(call.number_); }
+  void open(Call& call, uint64_t sequence, const Plan& plan);
+  void close(const Call& call) { calls_.erase(call.sequence_); }
   /// Hands the messages that have come from a peer to their calls.
   void read(int peer);
   /// Runs steps until one needs data that has not arrived. Follow it with flush().
@@ -77,11 +75,8 @@ class EagerExchange {
   Channels& channels() { return channels_; }
 
  private:
-  /// Messages carry their call's number. Each collective after the join has one more than its sequence number.
-  static constexpr uint64_t kSecondPartOfJoin = 1;
-
   struct Header {
-    uint64_t number;
+    uint64_t sequence;
     uint64_t is_token = 0;
   };
 
@@ -90,7 +85,6 @@ class EagerExchange {
     ClosingBarrier::Token token;
   };
 
-  void open_as(Call& call, uint64_t number, const Plan& plan);
   void queue(Call& call, int peer, Input bytes);
   void deliver(int peer, Payload message);
   bool run_step(Call& call, const Step& step);

@@ -204,7 +204,8 @@ bool Scheduler::may_close(const Collective& collective) {
   if (!collective.eager.is_verified() || !collective.holds_result()) return false;
   if (kind != CallKind::join) return true;
   const bool may_join = membership_.may_join();  // It takes the seats, which the survey needs.
-  return survey_.conclude(collective.plan, eager_) && may_join;
+  survey_.conclude();
+  return may_join;
 }
 
 void Scheduler::advance_bulk(Collective& collective, size_t size_class, const Earlier& earlier) {
@@ -241,6 +242,7 @@ void Scheduler::succeed_oldest() {
   eager_.close(collective.eager);
   if (collective.timer != nullptr) rates_.on_timed(collective.plan.call, collective.eager.barrier().known().megabits);
   if (!layout_) eager_.set_topology(layout_.emplace(survey_.result()).topology());
+  if (collective.plan.call.route != 0) survey_.warn_of_unstated_sites();
   if (succeeded_++ == 0) membership_.on_joined();
   collective.completion.finish(std::nullopt, -1);
 }

@@ -4,14 +4,13 @@
 
 #include "base/nic_rate.h"
 #include "membership/control_message.h"
+#include "plan/site_finder.h"
 #include "plan/small_steps.h"
 
 namespace taketurns::collective {
 namespace {
 
 constexpr uint32_t kMicrosecondsInDelay = 10;
-/// Each takes one crossing, so all but the last two have been acknowledged and timed by the end.
-constexpr int kRoundsOfRetiming = 6;
 
 uint32_t microseconds_in(Duration time) {
   return static_cast<uint32_t>(std::chrono::ceil<std::chrono::microseconds>(time).count());
@@ -79,9 +78,6 @@ std::vector<RoundTrip> Survey::round_trips() const {
       const std::optional<int> peer = neighbour(rank, index);
       if (const uint16_t delay = entries_[entry].to_neighbours[index]; delay != 0 && peer)
         trips.push_back({delay * kMicrosecondsInDelay, rank, *peer});
-      if (!retiming_ || index >= retiming_->ranks.size()) continue;
-      if (const uint16_t delay = retiming_->to_landmarks[entry][index]; delay != 0)
-        trips.push_back({delay * kMicrosecondsInDelay, rank, retiming_->ranks[index]});
     }
   }
   return trips;
@@ -102,72 +98,35 @@ void Survey::check_stated_sites(const Topology& topology, const std::vector<Loca
   }
 }
 
-void Survey::begin_retiming(std::vector<int> ranks, const Plan& join, EagerExchange& exchange) {
-  Retiming& retiming = retiming_.emplace(Retiming{std::move(ranks), {join.call}});
-  const auto own = static_cast<size_t>(std::ranges::find(retiming.ranks, roster_.rank) - retiming.ranks.begin());
-  Steps& steps = retiming.plan.eager;
-  for (int round = 0; round < kRoundsOfRetiming && own < retiming.ranks.size(); ++round) {
-    for (const Step::Kind kind : {Step::Kind::send, Step::Kind::receive}) {
-      for (size_t other = 0; other < retiming.ranks.size(); ++other) {
-        if (other != own && std::min(own, other) < kMaxTimed)
-          steps.push_back({kind, retiming.ranks[other], 1, &retiming.ping, &retiming.ping});
-      }
-    }
+void Survey::conclude() {
+  if (std::exchange(has_concluded_, true)) return;
+  for (size_t entry = 0; entry < entries_.size(); ++entry)
+    roster_.directory.on_nics(rank_at(entry), entries_[entry].nics);
+  const std::vector<Location> all = locations();
+  const Topology topology(roster_.rank, all, roster_.members);
+  // A newcomer's mistake must not end a running job. Its application has been refused, or else its site is its own.
+  if (!membership_.has_charter()) check_stated_sites(topology, all);
+  if (std::ranges::count(all, uint64_t{0}, &Location::site) < roster_.size()) return;
+  for (const RoundTrip& trip : apparent_crossings(topology, round_trips())) {
+    if (trip.one == roster_.rank) far_rank_ = trip.other;
   }
-  retiming.to_landmarks.resize(entries_.size());
-  const Output rows = std::as_writable_bytes(std::span(retiming.to_landmarks));
-  retiming.plan.copy_own_block(bytes_of(retiming.own), rows.first(sizeof retiming.own));
-  add_join_steps(steps, roster_.rank, roster_.size(), rows);
-  exchange.open_second_part_of_join(retiming.call, retiming.plan);
-}
-
-bool Survey::conclude(const Plan& join, EagerExchange& exchange) {
-  if (!std::exchange(has_entries_, true)) {
-    for (size_t entry = 0; entry < entries_.size(); ++entry)
-      roster_.directory.on_nics(rank_at(entry), entries_[entry].nics);
-    const std::vector<Location> all = locations();
-    const Topology topology(roster_.rank, all, roster_.members);
-    // A newcomer's mistake must not end a running job. Its application has been refused, or else its site is its own.
-    if (!membership_.has_charter()) check_stated_sites(topology, all);
-    if (std::ranges::count(all, uint64_t{0}, &Location::site) < roster_.size()) return true;
-    if (std::vector<int> ranks = ranks_to_time_again(topology, round_trips()); !ranks.empty())
-      begin_retiming(std::move(ranks), join, exchange);
-  }
-  if (!retiming_) return true;
-  if (std::ranges::count(retiming_->ranks, roster_.rank) > 0) {
-    for (size_t index = 0; index < std::min(retiming_->ranks.size(), kMaxTimed); ++index)
-      retiming_->own[index] = delay_of(path_to(retiming_->ranks[index]));
-  }
-  exchange.run_steps(retiming_->call);
-  exchange.flush(retiming_->call);
-  return exchange.has_run_steps(retiming_->call) && retiming_->call.is_verified();
 }
 
 Layout Survey::result() const {
-  std::vector<Location> all = locations();
-  const std::vector<RoundTrip> trips = round_trips();
-  if (roster_.rank == 0 && std::ranges::count(all, uint64_t{0}, &Location::site) == roster_.size() &&
-      are_sites_in_doubt(Topology(0, all, roster_.members), trips)) {
-    roster_.transport.record_event(
-        LogLevel::warning, EventKind::paths,
-        fmt::format("the hosts of the group \"{}\" are barely far enough apart to count as sites, or barely too near. "
-                    "Set `site` on every rank, or the last bits of its sums may differ between runs",
-                    roster_.name));
-  }
-  if (retiming_) {
-    const std::vector<uint64_t> sites = find_sites(Topology(roster_.rank, all, roster_.members), trips);
-    for (int rank = 0; rank < roster_.size(); ++rank) all[rank].site = sites[rank];
-  }
-  Topology topology(roster_.rank, all, roster_.members);
-  topology.take_round_trips(trips);
-  if (retiming_ && topology.has_sites()) {
-    roster_.transport.record_event(
-        LogLevel::info, EventKind::paths,
-        fmt::format("the group \"{}\" has found {} sites, {} apart. This one has {} of its {} hosts", roster_.name,
-                    topology.site_count(), to_string(Duration(topology.crossing().round_trip)),
-                    topology.own_site().size(), topology.host_count()));
-  }
+  Topology topology(roster_.rank, locations(), roster_.members);
+  topology.take_round_trips(round_trips());
   return {std::move(topology), queue_budget_};
+}
+
+void Survey::warn_of_unstated_sites() {
+  const std::optional<int> rank = std::exchange(far_rank_, std::nullopt);
+  const std::optional<UdpPath> path = rank ? path_to(*rank) : std::nullopt;
+  if (!rank || !path || path->least_round_trip < kLeastCrossing) return;
+  roster_.transport.record_event(
+      LogLevel::warning, EventKind::paths,
+      fmt::format("the group \"{}\" seems to span several sites, since {} is {} away. Set TAKETURNS_SITE or `site` on "
+                  "every rank, so that its collectives cross between them only once",
+                  roster_.name, membership_.name(*rank), to_string(path->least_round_trip)));
 }
 
 }  // namespace taketurns::collective

@@ -31,7 +31,7 @@ struct Signature {
   CallKind kind = CallKind::barrier;
   DataType type = DataType::uint8;
   Reduction reduction = Reduction::sum;
-  uint8_t version = 12;
+  uint8_t version = 13;
   int32_t root = -1;
   uint64_t size = 0;      // In bytes, if every rank knows it.
   uint64_t layout = 0;    // A hash of the blocks' sizes if every rank knows them, or of the placement when joining.

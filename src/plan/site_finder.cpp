@@ -6,12 +6,10 @@
 namespace taketurns::collective {
 namespace {
 
-/// No way between two sites is shorter than this. Busy clouds have 2 to 4 ms within one.
-constexpr uint32_t kLeastCrossingUs = 7000;
-/// It is also this many times as long as any that is needed to connect the hosts of a site.
+/// A way between sites is this many times as long as any that is needed to connect the hosts of a site.
 constexpr uint32_t kLeastGap = 4;
-/// The least round trip of an idle path varies by far less than this between runs.
-constexpr uint64_t kPercentInDoubt = 15;
+/// Among more, a join may time no pair of one site, as when three sites take turns.
+constexpr int kMostHostsAllTimed = 5;
 
 /// Sets of hosts, each known by its first.
 class HostSets {
@@ -50,48 +48,17 @@ std::vector<RoundTrip> spanning_trips(const Topology& topology, std::vector<Roun
   return tree;
 }
 
-HostSets sets_below(const Topology& topology, const std::vector<RoundTrip>& tree, uint32_t limit) {
-  HostSets sets(topology);
-  for (const RoundTrip& trip : tree) {
-    if (trip.microseconds < limit) sets.join(trip);
-  }
-  return sets;
-}
-
-/// The longer side of each gap is taken at `percent` of its length.
-std::vector<uint64_t> sites_in(const Topology& topology, const std::vector<RoundTrip>& tree, uint64_t percent) {
-  const auto near = std::ranges::adjacent_find(tree, [percent](const RoundTrip& shorter, const RoundTrip& longer) {
-    return longer.microseconds * percent / 100 >= std::max(kLeastCrossingUs, kLeastGap * shorter.microseconds);
-  });
-  std::vector<uint64_t> sites(topology.size());
-  if (near == tree.end() || std::ssize(tree) + 1 < topology.host_count()) return sites;
-  HostSets sets = sets_below(topology, tree, near->microseconds + 1);
-  for (int rank = 0; rank < topology.size(); ++rank) sites[rank] = 1 + sets.of(rank);
-  return sites;
-}
-
 }  // namespace
 
-std::vector<int> ranks_to_time_again(const Topology& topology, std::vector<RoundTrip> trips) {
+std::vector<RoundTrip> apparent_crossings(const Topology& topology, std::vector<RoundTrip> trips) {
   const std::vector<RoundTrip> tree = spanning_trips(topology, std::move(trips));
-  const auto far = std::ranges::lower_bound(tree, kLeastCrossingUs, {}, &RoundTrip::microseconds);
-  if (topology.host_count() < 3 || (far == tree.end() && std::ssize(tree) + 1 == topology.host_count())) return {};
-  const uint32_t crossing = far == tree.end() ? kLeastCrossingUs : far->microseconds;
-  HostSets sets = sets_below(topology, tree, std::min(crossing / kLeastGap, kLeastCrossingUs));
-  std::vector<int> ranks;
-  for (int host = 0; host < topology.host_count(); ++host) {
-    if (sets.of(topology.hosts()[host][0]) == host) ranks.push_back(topology.hosts()[host][0]);
-  }
-  return ranks;
-}
-
-std::vector<uint64_t> find_sites(const Topology& topology, std::vector<RoundTrip> trips) {
-  return sites_in(topology, spanning_trips(topology, std::move(trips)), 100);
-}
-
-bool are_sites_in_doubt(const Topology& topology, std::vector<RoundTrip> trips) {
-  const std::vector<RoundTrip> tree = spanning_trips(topology, std::move(trips));
-  return sites_in(topology, tree, 100 - kPercentInDoubt) != sites_in(topology, tree, 100 + kPercentInDoubt);
+  const auto is_far = [](const RoundTrip& trip) { return trip.microseconds >= kLeastCrossing.count(); };
+  const auto near = std::ranges::adjacent_find(tree, [&](const RoundTrip& shorter, const RoundTrip& longer) {
+    return is_far(longer) && longer.microseconds >= kLeastGap * shorter.microseconds;
+  });
+  if (near != tree.end()) return {std::next(near), tree.end()};
+  if (topology.host_count() > kMostHostsAllTimed && !tree.empty() && is_far(tree.front())) return {tree.front()};
+  return {};
 }
 
 }  // namespace taketurns::collective

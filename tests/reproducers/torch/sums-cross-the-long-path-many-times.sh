@@ -1,11 +1,11 @@
 #!/bin/bash
-# Eight ranks are at two sites, with 300 Mbit/s and 40 ms between those. An all-reduce needs to send one copy of the
+# Eight ranks are at two stated sites, with 300 Mbit/s and 40 ms between those. An all-reduce needs to send one copy of the
 # tensor each way. Here the ranks alternate between the sites, as they can when a coordinator or a change of the group
 # numbers them. The figure counts what enters the path, with retransmissions. The control has one rank at each site.
 . "$(dirname "$0")/../lib/sites.sh"
 two_sites 4 4 300e6 0.04
 cat >job.py <<'PY'
-import subprocess, time
+import os, socket, subprocess, time
 import torch, torch.distributed as dist
 
 
@@ -13,6 +13,7 @@ def sent():
     return int(subprocess.check_output("ip netns exec user-ra cat /sys/class/net/wan/statistics/tx_bytes".split()))
 
 
+os.environ["TAKETURNS_SITE"] = socket.gethostname()[0]
 dist.init_process_group("taketurns")
 tensor, calls = torch.ones(4_000_000), 4
 for call in range(-2, calls):

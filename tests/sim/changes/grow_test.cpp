@@ -22,8 +22,8 @@ TEST(Grow, AReplacementJoinsThroughAnyMember) {
 
 // The newcomer takes the last rank, so the sites no longer alternate.
 TEST(Grow, EveryGenerationKeepsToItsSites) {
-  for (const bool are_stated : {false, true}) {
-    ElasticJob job(7, 1, ElasticJob::kSilence, true, {.sites = {2, are_stated, are_stated ? 0ms : 20ms}});
+  for (const Duration round_trip : {0ms, 20ms}) {
+    ElasticJob job(7, 1, ElasticJob::kSilence, true, {.sites = {2, true, round_trip}});
     job.count = 250'000;
     const auto copies_each_way = [&job] {
       job.pass(5s);

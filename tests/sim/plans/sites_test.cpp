@@ -1,4 +1,4 @@
-// Groups at several sites: what crosses between them, and how the ranks come to know them.
+// Groups at several sites: what crosses between them, and what happens if nobody states them.
 #include <gmock/gmock.h>
 
 #include "collective/simulated_job.h"
@@ -111,34 +111,29 @@ TEST(Sites, AreCrossedByAllTheirHostsAlike) {
   }
 }
 
-/// What is found among hosts on a line, if all pairs have been timed.
-template <class Result>
-Result along(const std::vector<uint32_t>& gaps_us, Result find(const Topology&, std::vector<RoundTrip>)) {
+/// The lengths of what seem to be crossings among hosts on a line, if all pairs have been timed.
+std::vector<uint32_t> crossings_along(const std::vector<uint32_t>& gaps_us) {
   const int hosts = static_cast<int>(gaps_us.size()) + 1;
   std::vector<RoundTrip> trips;
   for (int one = 0; one < hosts; ++one) {
     for (int other = one + 1; other < hosts; ++other)
       trips.push_back({std::reduce(gaps_us.begin() + one, gaps_us.begin() + other), one, other});
   }
-  return find({0, locations_of(even_placement(hosts, 1), {}), std::vector<Address>(hosts)}, trips);
+  std::vector<uint32_t> lengths;
+  const Topology topology(0, locations_of(even_placement(hosts, 1), {}), std::vector<Address>(hosts));
+  for (const RoundTrip& trip : apparent_crossings(topology, trips)) lengths.push_back(trip.microseconds);
+  return lengths;
 }
 
-TEST(Sites, AreInDoubtNearEitherLimit) {
-  for (const uint32_t gap : {6800, 7200}) EXPECT_TRUE(along({100, gap, 100}, are_sites_in_doubt));
-  EXPECT_TRUE(along({2500, 10'200, 100}, are_sites_in_doubt));
-  for (const uint32_t gap : {200, 5000, 10'000}) EXPECT_FALSE(along({100, gap, 100}, are_sites_in_doubt));
-}
-
-TEST(Sites, AreFoundOnlyFromLargeGaps) {
-  const auto sites_along = [](const std::vector<uint32_t>& gaps_us) { return along(gaps_us, find_sites); };
-  using testing::Each;
+TEST(Sites, AreSuspectedOnlyFromLargeGaps) {
   using testing::ElementsAre;
-  EXPECT_THAT(sites_along({100, 10'000, 2000}), ElementsAre(1, 1, 3, 3));
-  EXPECT_THAT(sites_along({100, 10'000, 150'000, 100}), ElementsAre(1, 1, 3, 4, 4));
-  EXPECT_THAT(sites_along({100, 3000, 80'000}), ElementsAre(1, 1, 1, 4));
-  EXPECT_THAT(sites_along({100, 5000, 100}), Each(0));
-  EXPECT_THAT(sites_along({3000, 9000, 4000}), Each(0));
-  EXPECT_THAT(sites_along({20'000, 21'000, 20'000}), Each(0));
+  using testing::IsEmpty;
+  EXPECT_THAT(crossings_along({100, 10'000, 2000}), ElementsAre(10'000));
+  EXPECT_THAT(crossings_along({100, 10'000, 150'000, 100}), ElementsAre(10'000, 150'000));
+  EXPECT_THAT(crossings_along({100, 3000, 80'000}), ElementsAre(80'000));
+  EXPECT_THAT(crossings_along({100, 5000, 100}), IsEmpty());
+  EXPECT_THAT(crossings_along({3000, 9000, 4000}), IsEmpty());
+  EXPECT_THAT(crossings_along({20'000, 21'000, 20'000}), IsEmpty());
 }
 
 /// A simulated group whose hosts have the numbers of a placement.
@@ -151,6 +146,16 @@ struct GroupAtSites {
       places.push_back(machines[host]);
     }
     job = cluster.add_job(places);
+    for (Cluster::Rank* rank : job) rank->environment.transport.start_events({});
+  }
+
+  int warnings() const {
+    int count = 0;
+    for (Cluster::Rank* rank : job) {
+      for (const LogEvent& event : rank->environment.transport.events(0))
+        count += event.level == LogLevel::warning && event.message.find("TAKETURNS_SITE") != std::string::npos ? 1 : 0;
+    }
+    return count;
   }
 
   /// The most copies of the data that leave any site, with their headers and all that is sent again.
@@ -179,10 +184,12 @@ struct GroupAtSites {
   Cluster::Job job;
 };
 
-constexpr ClusterOptions kDistantSites{
-    .nic_rate = Rate::bits_per_second(10e9), .uplink_rate = Rate::bits_per_second(300e6), .crossing = 40ms};
+constexpr ClusterOptions kDistantSites{.nic_rate = Rate::bits_per_second(10e9),
+                                       .uplink_rate = Rate::bits_per_second(300e6),
+                                       .crossing = 40ms,
+                                       .states_sites = true};
 
-TEST(Sites, ThatAreFoundSendOneCopyEachWay) {
+TEST(Sites, ThatAreDistantSendOneCopyEachWay) {
   for (const std::vector<int>& hosts : {std::vector{4, 4}, std::vector{1, 5}}) {
     for (const std::string name : {"all_reduce", "broadcast"})
       EXPECT_LT(GroupAtSites(kDistantSites, alternating_placement(hosts)).copies_in(name, 8'000'000), 1.2) << name;
@@ -195,23 +202,46 @@ TEST(Sites, ThatAreRacksKeepTrafficOffTheSpine) {
   EXPECT_GT(GroupAtSites({}, placement).copies_in("all_reduce", 8'000'000), 7);
 }
 
-// With three sites in rotation, no rank has a neighbour of the join at its own. The bits show the order of the sum.
-TEST(Sites, ThatAreFoundAreThoseThatWouldBeStated) {
+// The bits show the order of the sum.
+TEST(Sites, ShapeASumOnlyIfTheyAreStated) {
   for_seeds(12, [](Random& random) {
     const std::vector<int> placement =
         random.chance(0.3) ? alternating_placement({3, 3, 3}) : at_random_sites(random_placement(random), random);
-    const ClusterOptions found{.round_trip = Duration(log_uniform(random, 2e4, 2e6)),
+    ClusterOptions far{.round_trip = Duration(log_uniform(random, 2e4, 2e6)),
                                .jitter = 100us,
                                .loss = random.chance(0.5) ? 0.02 : 0,
                                .crossing = Duration(log_uniform(random, 1e7, 1e8)),
                                .seed = random.next()};
     const size_t count = random.chance(0.5) ? 1000 : 50'000;
-    EXPECT_TRUE(GroupAtSites(found, placement).sums(count) ==
-                GroupAtSites({.states_sites = true}, placement).sums(count));
+    for (const bool states_sites : {false, true}) {
+      far.states_sites = states_sites;
+      EXPECT_TRUE(GroupAtSites(far, placement).sums(count) ==
+                  GroupAtSites({.states_sites = states_sites}, placement).sums(count));
+    }
   });
 }
 
-TEST(Sites, AreNotFoundWhereOneHostStallsAsItJoins) {
+TEST(Sites, CostAJoinNothingIfTheyAreNotStated) {
+  const auto packets_of_join = [](bool states_sites) {
+    GroupAtSites group({.crossing = 20ms, .states_sites = states_sites}, alternating_placement({8, 8, 8}));
+    group.cluster.pass(1s);
+    return group.cluster.packets_sent();
+  };
+  EXPECT_EQ(packets_of_join(false), packets_of_join(true));
+}
+
+// With three sites in rotation, no rank has a neighbour of the join at its own.
+TEST(Sites, ThatAreNotStatedDrawOneWarning) {
+  for (const std::vector<int>& hosts : {std::vector{4, 4}, std::vector{1, 5}, std::vector{3, 3, 3}}) {
+    for (const bool states_sites : {false, true}) {
+      GroupAtSites group({.crossing = 20ms, .states_sites = states_sites}, alternating_placement(hosts));
+      for (int repeat = 0; repeat < 2; ++repeat) group.sums(50'000);
+      EXPECT_EQ(group.warnings(), states_sites ? 0 : 1) << hosts[0];
+    }
+  }
+}
+
+TEST(Sites, AreNotSuspectedWhereOneHostStallsAsItJoins) {
   for_seeds(20, [](Random& random) {
     const std::vector<int> placement = even_placement(6, 1);
     GroupAtSites group({.seed = random.next()}, placement);
@@ -220,6 +250,8 @@ TEST(Sites, AreNotFoundWhereOneHostStallsAsItJoins) {
     group.cluster.after(start, [&] { host.pause(); });
     group.cluster.after(start + 50ms, [&] { host.resume(); });
     EXPECT_TRUE(group.sums(1000) == GroupAtSites({}, placement).sums(1000));
+    group.sums(50'000);
+    EXPECT_EQ(group.warnings(), 0);
   });
 }
 

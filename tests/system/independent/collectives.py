@@ -65,7 +65,7 @@ def judge(rig: Rig, log: Path) -> None:
     for each in events(log, "bits"):
         rig.expect(first.setdefault(each["size"], each["crc"]) == each["crc"], f"a sum's BITS have changed: {each}")
         rig.counts["repeated sums"] += 1
-    rig.counts.update("groups that found sites" for each in events(log, "sites") if each["found"])
+    rig.counts.update("groups that warned of sites" for each in events(log, "sites") if each["warned"])
     rig.counts["groups"] += 1
 
 

@@ -74,8 +74,8 @@ def main() -> None:
             for step in itertools.count():
                 kind, size, right = play(group, step)
                 note("result", rank=rank, step=step, kind=kind, size=size, right=right)
-                if step == rank == 0 and plan.get("repeats"):
-                    note("sites", found=any("has found" in event.message for event in endpoint.events()))
+                if step == 0 and plan.get("repeats"):
+                    note("sites", warned=any("several sites" in event.message for event in endpoint.events()))
                 if step + 1 == plan.get("steps"):
                     os._exit(0)  # With no goodbye.
         except taketurns.Error as error:

@@ -13,8 +13,8 @@ from network import PORT, Network
 from rig import Rig, wait_for
 
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 1, 0x1000
-# The one-way delay between sites. Rings are cut into slices from a round trip of 0.5 ms, and sites are found from 7 ms.
-DELAYS = {"stated sites": 0.001, "found sites": 0.008, "a long path": 0.001}
+# The one-way delay between sites. Rings are cut into slices from a round trip of 0.5 ms, and 7 ms looks like a crossing.
+DELAYS = {"stated sites": 0.001, "distant stated sites": 0.008, "unstated sites": 0.008, "a long path": 0.001}
 
 
 class Sites(Network):
@@ -60,7 +60,7 @@ class Sites(Network):
         return f"{self.public_ip(host)}=" * self.has_nat + f"{self.ip(host)}:{port}"
 
     def entry(self, host: int) -> list[object]:
-        site = [f"TAKETURNS_SITE=site{self.sites[host]}"] * (self.layout == "stated sites")
+        site = [f"TAKETURNS_SITE=site{self.sites[host]}"] * (self.layout in ("stated sites", "distant stated sites"))
         return [*super().entry(host), "env", *site]
 
     def dying(self, eighths: int) -> list[str]:

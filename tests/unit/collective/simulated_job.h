@@ -98,7 +98,7 @@ struct Process {
   std::shared_ptr<void> program;  // Whatever else must end with the process.
 };
 
-/// The hosts are at so many sites in rotation. Ranks find those that are 10 ms apart or more.
+/// The hosts are at so many sites in rotation.
 struct SimulatedSites {
   int count = 1;
   bool are_stated = false;
