@@ -9,6 +9,7 @@
 #include <string_view>
 #include <type_traits>
 
+#include "base/uncancellable.h"
 #include "taketurns/endpoint.h"
 #include "taketurns/group.h"
 #include "taketurns/taketurns.h"
@@ -45,6 +46,7 @@ taketurns_result outcome(taketurns_result result) noexcept;
 /// Runs `action` and turns what it throws into a result. It may return a result itself, or false for a seek request.
 template <typename Action>
 taketurns_result guarded(const Action& action) noexcept {
+  const Uncancellable uncancellable;
   try {
     if constexpr (std::is_void_v<decltype(action())>) {
       action();

@@ -1,6 +1,7 @@
 // Turns exceptions into NCCL's results.
 #pragma once
 
+#include "base/uncancellable.h"
 #include "nccl/log.h"
 #include "taketurns/error.h"
 
@@ -22,6 +23,7 @@ inline Result result_of(ErrorCode code) {
 }
 
 Result guarded(const auto& action) noexcept {
+  const Uncancellable uncancellable;
   try {
     action();
     return Result::success;

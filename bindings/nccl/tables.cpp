@@ -90,6 +90,7 @@ Result test(void* pointer, int* done, int* sizes) {
 }
 
 Result close(void* comm) {
+  const Uncancellable uncancellable;
   if (comm != nullptr && !comm_at(comm).is_inherited()) delete &comm_at(comm);
   return Result::success;
 }

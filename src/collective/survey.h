@@ -18,8 +18,8 @@ class Survey {
   void conclude();
   /// Once it has concluded.
   Layout result() const;
-  /// Warns, at most once, if this rank's way to another seemed to lead to an unstated site and is still as long. Call it
-  /// after a large call, when a queue or a stall during the join has had time to pass.
+  /// Warns, at most once, if this rank's way to another seemed to lead to an unstated site and is still as long. Call
+  /// it after a large call, when a queue or a stall during the join has had time to pass.
   void warn_of_unstated_sites();
 
  private:

@@ -11,10 +11,10 @@ namespace taketurns {
 bool Arrival::open(PacketKeys& keys) const {
   Cipher& cipher = keys.cipher(number);
   if (!is_watched) return cipher.open(number, bytes_of(covered), sealed, place);
-  alignas(kCacheLine) std::array<std::byte, kMaxBatchBytes> plain;
+  const std::span<std::byte> plain = keys.scratch(length());
   prefetch({place, length()});
   if (!cipher.open(number, bytes_of(covered), sealed, plain.data())) return false;
-  publish_lines(std::span(plain).first(length()), place);
+  publish_lines(plain, place);
   return true;
 }
 

@@ -9,6 +9,7 @@
 #include <system_error>
 #include <utility>
 
+#include "base/uncancellable.h"
 #include "os/home_process.h"
 #include "taketurns/error.h"
 
@@ -40,7 +41,9 @@ class Descriptor {
     return *this;
   }
   ~Descriptor() {
-    if (get() >= 0) is_private_ ? close_private() : void(::close(number_));
+    if (get() < 0) return;
+    const Uncancellable uncancellable;
+    is_private_ ? close_private() : void(::close(number_));
   }
 
   /// These return what `open` does, with its errno, as a descriptor that no forked child keeps: it is closed there, and

@@ -6,6 +6,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/uncancellable.h"
+
 namespace taketurns {
 
 /// Remembers the process that created it, so that an object can tell when it is in a forked child, without a system
@@ -25,7 +27,9 @@ class HomeProcess {
 /// As std::make_shared, but a forked child lets go of the object without destroying it.
 template <typename Object, typename... Arguments>
 std::shared_ptr<Object> make_shared_in_this_process(Arguments&&... arguments) {
+  const Uncancellable uncancellable;
   return {new Object(std::forward<Arguments>(arguments)...), [home = HomeProcess()](Object* object) {
+            const Uncancellable while_deleting;
             if (home.is_current()) delete object;
           }};
 }

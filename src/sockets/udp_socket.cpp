@@ -241,12 +241,13 @@ int UdpSocket::send_batch(Origin origin, const Address& to, std::span<const iove
 }
 
 int UdpSocket::send_singly(Origin origin, const Address& to, std::span<const iovec> pieces, size_t stride) const {
-  iovec datagram[IOV_MAX];
+  iovec only{};
+  std::vector<iovec> several(pieces.size() > 1 ? pieces.size() : 0);
+  iovec* const datagram = several.empty() ? &only : several.data();
   size_t count = 0;
   size_t length = 0;
   for (iovec rest : pieces) {
     while (rest.iov_len > 0) {
-      if (count == IOV_MAX) return EMSGSIZE;
       const size_t taken = std::min(rest.iov_len, stride - length);
       datagram[count++] = {rest.iov_base, taken};
       rest = {static_cast<char*>(rest.iov_base) + taken, rest.iov_len - taken};

@@ -19,6 +19,12 @@ class PacketKeys {
     return *kept.cipher;
   }
 
+  /// Room for a packet that must be authenticated before it shows. It lasts until the next call.
+  std::span<std::byte> scratch(size_t size) {
+    if (scratch_.size() < size) scratch_.resize(size);
+    return std::span(scratch_).first(size);
+  }
+
   /// Returns the same keys with separate cipher contexts, for another thread.
   PacketKeys copy() const { return {crypto_, session_secret_, direction_}; }
 
@@ -39,6 +45,7 @@ class PacketKeys {
   std::array<Phase, 2> phases_;
   Secret session_secret_;
   uint8_t direction_;
+  std::vector<std::byte> scratch_;
 };
 
 /// The same keys for each lane, since a cipher context serves one thread at a time.

@@ -208,10 +208,10 @@ TEST(Sites, ShapeASumOnlyIfTheyAreStated) {
     const std::vector<int> placement =
         random.chance(0.3) ? alternating_placement({3, 3, 3}) : at_random_sites(random_placement(random), random);
     ClusterOptions far{.round_trip = Duration(log_uniform(random, 2e4, 2e6)),
-                               .jitter = 100us,
-                               .loss = random.chance(0.5) ? 0.02 : 0,
-                               .crossing = Duration(log_uniform(random, 1e7, 1e8)),
-                               .seed = random.next()};
+                       .jitter = 100us,
+                       .loss = random.chance(0.5) ? 0.02 : 0,
+                       .crossing = Duration(log_uniform(random, 1e7, 1e8)),
+                       .seed = random.next()};
     const size_t count = random.chance(0.5) ? 1000 : 50'000;
     for (const bool states_sites : {false, true}) {
       far.states_sites = states_sites;

@@ -13,7 +13,7 @@ from network import PORT, Network
 from rig import Rig, wait_for
 
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 1, 0x1000
-# The one-way delay between sites. Rings are cut into slices from a round trip of 0.5 ms, and 7 ms looks like a crossing.
+# The one-way delay between sites. Rings are cut into slices from a round trip of 0.5 ms, and 7 ms draws a warning.
 DELAYS = {"stated sites": 0.001, "distant stated sites": 0.008, "unstated sites": 0.008, "a long path": 0.001}
 
 

@@ -238,9 +238,7 @@ class SimulatedJob {
       hosts[rank].run([&, rank] {
         ranks_[rank]->communicator->submit(
             Planner(rank, options_.members).all_reduce(bytes(more[rank]), DataType::int32, Reduction::sum),
-            {kTimeout, [&, rank](const std::optional<Error>& error, int) {
-               results[rank] = {now(), error};
-             }});
+            {kTimeout, [&, rank](const std::optional<Error>& error, int) { results[rank] = {now(), error}; }});
       });
     }
   }
