@@ -315,6 +315,7 @@ void SharedReactor::close() {
   if (is_nested())
     throw Error(ErrorCode::invalid_argument,
                 "an action or callback that holds the transport cannot close its endpoint");
+  const Uncancellable uncancellable;
   std::call_once(closed_, [this] {
     actions_.enter();
     calls_.run([this] {

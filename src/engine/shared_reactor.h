@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/uncancellable.h"
 #include "engine/deliveries.h"
 #include "engine/servers.h"
 #include "taketurns/endpoint.h"
@@ -75,6 +76,7 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
     Access(SharedReactor& shared, Purpose purpose);
     ~Access();
 
+    const Uncancellable uncancellable_;
     SharedReactor& shared_;
     Purpose purpose_;
     const bool is_nested_;
