@@ -102,7 +102,7 @@ void add_trial_terms(CLI::App& command, trial::Terms& terms) {
   add_parsed(command, "--duration", terms.duration, parse_within(parse_duration, 1s, 24h), "TIME",
              "Of all the rounds, after the path is measured (default 150s)");
   add_count(command, "--rounds", terms.rounds, 1, 100,
-            "How often each contender plays (default 3, or 2 on a long path)");
+            "How often each contender plays (default 4, or fewer on a long path)");
   command.add_flag("--fair", terms.plays_fair, "Also play the policy fair");
   add_parsed(command, "--tcp", terms.tcps, parse_congestion_controls, "LIST",
              "TCP's congestion controls, such as cubic,bbr (default: the hosts')");

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "status/cluster.h"
+
 namespace taketurns::trial {
 namespace {
 
@@ -30,9 +32,15 @@ double mean_over_jobs(const Run& run, const auto& value_of) {
   return mean_of(means);
 }
 
-double mean_burst_in(const std::vector<Round>& rounds, Run Round::*kind) {
-  std::vector<double> means(rounds.size());
-  std::ranges::transform(rounds, means.begin(), [&](const Round& round) { return mean_burst(round.*kind); });
+bool counts(size_t round, const std::vector<Round>& rounds, const Scores& scores) {
+  return !scores.spoiled.contains(round) || scores.spoiled.size() == rounds.size();
+}
+
+double mean_burst_in(const std::vector<Round>& rounds, Run Round::*kind, const Scores& scores) {
+  std::vector<double> means;
+  for (size_t round = 0; round < rounds.size(); ++round) {
+    if (counts(round, rounds, scores)) means.push_back(mean_burst(rounds[round].*kind));
+  }
   return mean_of(means);
 }
 
@@ -44,13 +52,16 @@ void add_usage(const Run& run, std::vector<Usage>& sums) {
 }
 
 Figures figures_of(const std::vector<Round>& rounds, const Scores& scores, double compute) {
-  Figures figures{.alone = mean_burst_in(rounds, &Round::alone), .shared = mean_burst_in(rounds, &Round::shared)};
+  Figures figures{.alone = mean_burst_in(rounds, &Round::alone, scores), .shared = mean_burst_in(rounds, &Round::shared, scores)};
   std::vector<double> slowdowns;
   for (const Round& round : rounds) {
+    const bool is_counted = counts(figures.rounds.size(), rounds, scores);
     figures.rounds.push_back(mean_over_jobs(round.shared, [&](const std::vector<Burst>& job, size_t index) {
       const double iteration = index > 0 ? job[index].ended - job[index - 1].ended : compute + job[index].time;
-      return slowdowns.emplace_back(iteration / scores.ideal_iteration);
+      if (is_counted) slowdowns.push_back(iteration / scores.ideal_iteration);
+      return iteration / scores.ideal_iteration;
     }));
+    if (is_counted) figures.counted.push_back(figures.rounds.back());
     for (const std::vector<Burst>& job : round.shared.jobs) {
       for (const Burst& burst : job) {
         ++figures.bursts;
@@ -60,7 +71,7 @@ Figures figures_of(const std::vector<Round>& rounds, const Scores& scores, doubl
     }
     add_usage(round.shared, figures.hosts);
   }
-  figures.slowdown = mean_of(figures.rounds);
+  figures.slowdown = status::median(figures.counted);
   std::ranges::sort(slowdowns, std::greater());
   figures.slowest = slowdowns[(slowdowns.size() - 1) / 100];
   return figures;
@@ -69,10 +80,12 @@ Figures figures_of(const std::vector<Round>& rounds, const Scores& scores, doubl
 }  // namespace
 
 Scores score(const Record& record) {
+  Scores scores{.spoiled = find_spoiled_rounds(record)};
   double solo = to_seconds(kForever);
-  for (const std::vector<Round>& rounds : record.rounds) solo = std::min(solo, mean_burst_in(rounds, &Round::alone));
+  for (const std::vector<Round>& rounds : record.rounds) solo = std::min(solo, mean_burst_in(rounds, &Round::alone, scores));
   const double compute = to_seconds(record.plan.compute);
-  Scores scores{compute + solo, 1.5 * record.plan.jobs * solo + to_seconds(record.queue_budget)};
+  scores.ideal_iteration = compute + solo;
+  scores.bound = 1.5 * record.plan.jobs * solo + to_seconds(record.queue_budget);
   for (const std::vector<Round>& rounds : record.rounds)
     scores.contenders.push_back(figures_of(rounds, scores, compute));
   return scores;

@@ -26,7 +26,7 @@ struct Card {
   Host host;
   std::map<std::string, std::string> terms;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, rank, other_place, host.name, host.address, host.member, host.tcp, terms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, rank, other_place, host.name, host.address, host.member, host.tcp, host.has_spare_nics, terms)
 
 constexpr std::string_view kMeetingName = "trial";
 
@@ -87,13 +87,29 @@ Card own_card(const Options& options, const GroupEndpoint& endpoint) {
   const std::string name = own == address ? address : fmt::format("{} ({})", own, address);
   return {options.launch.rank.value_or(-1),
           other_own_place(options.launch).value_or(-1),
-          {status::printable(name), address, with_port(listed, endpoint.address().port), default_congestion_control()},
+          {status::printable(name), address, with_port(listed, endpoint.address().port), default_congestion_control(), chosen_interfaces({}, Address()).size() > 1},
           terms_of(options)};
 }
 
 std::string advice_for_silence(const Options& options) {
   return "Start the trial on every host, with the same key, and let UDP pass between them." +
          (options.key_advice.empty() ? "" : " " + options.key_advice);
+}
+
+GroupEndpointOptions endpoint_options(const Options& options, const std::string& address) {
+  // A host's own name often stands for a loopback address there, and a cloud's public address is on no interface.
+  const std::string text = with_port(address, 1);
+  const Address own = Address::resolve(text).with_port(0);
+  const Address any = own.is_ipv4() ? Address::ipv4(0, 0) : Address();
+  const bool is_usable = is_on_this_host(own) && (!is_loopback(own) || HostAndPort(text).address);
+  GroupEndpointOptions place{{.listen = is_usable ? own : any,
+                              .key = options.key.derive(kMeetingName),
+                              .settings = options.job.settings,
+                              .lanes = options.job.lanes},
+                             options.job.shards};
+  place.settings.shared_memory = false;
+  place.settings.ports.endpoints = 2 * (options.terms.jobs + 1);
+  return place;
 }
 
 GroupEndpoint open_endpoint(const Options& options) {
@@ -197,19 +213,13 @@ Error absence(const std::vector<Card>& cards, const std::vector<std::optional<in
 
 }  // namespace
 
-GroupEndpointOptions endpoint_options(const Options& options, const std::string& address) {
-  // A host's own name often stands for a loopback address there, and a cloud's public address is on no interface.
-  const std::string text = with_port(address, 1);
-  const Address own = Address::resolve(text).with_port(0);
-  const Address any = own.is_ipv4() ? Address::ipv4(0, 0) : Address();
-  const bool is_usable = is_on_this_host(own) && (!is_loopback(own) || HostAndPort(text).address);
-  GroupEndpointOptions place{{.listen = is_usable ? own : any,
-                              .key = options.key.derive(kMeetingName),
-                              .settings = options.job.settings,
-                              .lanes = options.job.lanes},
-                             options.job.shards};
-  place.settings.shared_memory = false;
-  place.settings.ports.endpoints = 2 * (options.terms.jobs + 1);
+GroupEndpointOptions place_of_jobs(const Options& options, const std::string& address) {
+  GroupEndpointOptions place = endpoint_options(options, address);
+  if (chosen_interfaces({}, Address()).empty()) return place;
+  if (const Address own = Address::resolve(with_port(address, 1)); !is_on_this_host(own)) {
+    if (const std::optional<HostRoute> route = find_route(own)) place.listen = route->source;
+  }
+  if (!is_wildcard(place.listen)) place.interfaces = host_text(place.listen);
   return place;
 }
 

@@ -11,6 +11,7 @@ struct Host {
   std::string address;  ///< Where its jobs play: a name or a number, with no port.
   std::string member;   ///< Where it meets the others, with the port.
   std::string tcp;      ///< Its default congestion control.
+  bool has_spare_nics = false;  ///< TAKETURNS_INTERFACE lists several.
 };
 
 struct Meeting {
@@ -19,8 +20,8 @@ struct Meeting {
   int rank = 0;  ///< Among `hosts`.
 };
 
-/// The options of an endpoint at this address of this host's, on any free port.
-GroupEndpointOptions endpoint_options(const Options& options, const std::string& address);
+/// The options of a job's endpoint at this host's Host::address, on any free port. It uses only one NIC, as TCP does.
+GroupEndpointOptions place_of_jobs(const Options& options, const std::string& address);
 
 /// Returns once all the hosts have come with the same terms. Otherwise it throws the same on all that have come.
 Meeting meet(const Options& options);

@@ -11,9 +11,15 @@ namespace {
 constexpr Bytes kFirstProbe{64'000};
 constexpr double kMaxProbeGrowth = 8;
 constexpr int kMaxProbes = 14;
-/// A larger sum, or more connections, must be this much faster to count as a gain.
+/// A larger sum must be this much faster to count as a gain.
 constexpr double kGain = 1.2;
 constexpr int kGrowthOfConnections = 4;
+/// Fewer connections do as well as more if they have this part of the rate.
+constexpr double kNearlyAsFast = 0.95;
+/// Switches hash new connections onto other paths, so each count is tried several times, unless that takes long.
+constexpr int kMaxDraws = 3;
+constexpr int kSumsOfADraw = 4;
+constexpr Duration kTimeForDraws = std::chrono::seconds(15);
 
 Duration time_of_sum(Stage& stage, Bytes size) { return from_seconds(stage.play({size}).jobs.front().front().time); }
 
@@ -36,6 +42,23 @@ Rate rate_of(Stage stage, const Path& path, Bytes& size) {
   return last[1];
 }
 
+/// Gives the contender the fewest connections that come near the best mean rate. No count is skipped, since four
+/// connections often gain nothing where sixteen do.
+void choose_connections(Team& team, TcpLinks& tcp, const Path& path, Contender& contender) {
+  std::vector<Contender> choices{contender};
+  for (Contender wider = contender; (wider.connections *= kGrowthOfConnections) <= kMaxConnections;) {
+    if (wider.connections * team.options().terms.jobs <= tcp.room()) choices.push_back(wider);
+  }
+  const Duration time_of_draw = std::ssize(choices) * kSumsOfADraw * path.useful_burst();
+  const int64_t draws = std::clamp<int64_t>(kTimeForDraws / time_of_draw, 1, kMaxDraws);
+  Bytes size = kFirstProbe;
+  for (int draw = 0; draw < draws; ++draw) {
+    for (Contender& each : choices) each.rate = each.rate + rate_of(Stage(team, tcp, each, 1), path, size) * (1.0 / draws);
+  }
+  const Rate enough = std::ranges::max(choices, {}, &Contender::rate).rate * kNearlyAsFast;
+  contender = *std::ranges::find_if(choices, [&](const Contender& each) { return each.rate >= enough; });
+}
+
 }  // namespace
 
 Path measure_delays(Team& team, TcpLinks& tcp) {
@@ -48,13 +71,11 @@ Path measure_delays(Team& team, TcpLinks& tcp) {
 
 void measure_rates(Team& team, TcpLinks& tcp, const Path& path, std::vector<Contender>& contenders) {
   for (Contender& contender : contenders) {
-    Bytes size = kFirstProbe;
-    contender.rate = rate_of(Stage(team, tcp, contender, 1), path, size);
-    if (contender.policy || team.options().terms.connections > 0) continue;
-    for (Contender wider = contender; (wider.connections *= kGrowthOfConnections) <= kMaxConnections;
-         contender = wider) {
-      wider.rate = rate_of(Stage(team, tcp, wider, 1), path, size);
-      if (wider.rate < contender.rate * kGain) break;
+    if (contender.policy || team.options().terms.connections > 0) {
+      Bytes size = kFirstProbe;
+      contender.rate = rate_of(Stage(team, tcp, contender, 1), path, size);
+    } else {
+      choose_connections(team, tcp, path, contender);
     }
   }
 }

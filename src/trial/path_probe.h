@@ -9,7 +9,7 @@ namespace taketurns::trial {
 Path measure_delays(Team& team, TcpLinks& tcp);
 
 /// Sets each one's rate. Unless the terms say how many, each TCP gets as many connections as make it faster, since one
-/// may be held back by its core, its window or losses.
+/// may be held back by its core, its window, losses or its one path.
 void measure_rates(Team& team, TcpLinks& tcp, const Path& path, std::vector<Contender>& contenders);
 
 }  // namespace taketurns::trial

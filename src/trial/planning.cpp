@@ -15,7 +15,8 @@ constexpr Bytes kLeastSent{400'000};
 constexpr Duration kTimeForLeastSent = std::chrono::milliseconds(500);
 /// The slowest contender's burst may take this many useful ones.
 constexpr double kMaxLag = 4;
-/// With fewer iterations in each of three rounds, there are two.
+/// With fewer iterations in each, there are fewer rounds, down to two.
+constexpr int kIterationsForFourRounds = 32;
 constexpr int kIterationsForThreeRounds = 24;
 constexpr int kLeastIterations = 4;
 constexpr int kLoneIterations = 6;
@@ -63,6 +64,7 @@ Plan make_plan(const Terms& terms, const Path& path, const std::vector<Contender
     overrun += plan.compute + (plan.jobs + 1) * burst_of(each) + kRoundTripsOfATurn * path.round_trip;
   const auto turn_with = [&](int rounds) { return (terms.duration / rounds - overrun) / std::ssize(contenders); };
   const Duration iteration = plan.compute + burst;
+  if (plan.rounds == 0 && turn_with(4) >= kIterationsForFourRounds * (plan.compute + burst_of(slowest))) plan.rounds = 4;
   if (plan.rounds == 0) plan.rounds = turn_with(3) >= kIterationsForThreeRounds * iteration ? 3 : 2;
   const Duration turn = turn_with(plan.rounds);
   if (const Duration least = kLeastIterations * iteration; turn < least) {

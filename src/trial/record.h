@@ -35,12 +35,13 @@ struct Usage {
   double busy = 0;      ///< These three are those cores' time, for any process. The first includes the other two.
   double interrupts = 0;
   double stolen = 0;
+  double paused = 0;  ///< The long stretches in which the trial did not run at all.
 };
 
 inline constexpr std::pair<const char*, double Usage::*> kTimesOfUsage[] = {
     {"elapsed", &Usage::elapsed},   {"user", &Usage::user}, {"system", &Usage::system},
     {"checking", &Usage::checking}, {"busy", &Usage::busy}, {"interrupts", &Usage::interrupts},
-    {"stolen", &Usage::stolen}};
+    {"stolen", &Usage::stolen}, {"paused", &Usage::paused}};
 
 struct Run {
   /// Each job ends with its first burst that begins after this.
@@ -68,6 +69,7 @@ struct Record {
   std::vector<std::string> hosts;  ///< They are safe to print.
   Duration round_trip{};           ///< The longest between neighbours in the ring.
   Duration queue_budget{};
+  bool has_spare_nics = false;  ///< A host's jobs would use more NICs than the one that the contenders get.
   Plan plan;
   std::vector<Contender> contenders;       ///< The first is Taketurns, and the last is a TCP.
   std::vector<std::vector<Round>> rounds;  ///< By contender.

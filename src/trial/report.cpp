@@ -99,6 +99,7 @@ Json json_of(const Record& record, const Scores& scores, size_t index) {
   Json rounds = Json::array();
   for (const Round& round : record.rounds[index]) {
     rounds.push_back({{"slowdown", figures.rounds[rounds.size()]},
+                      {"is_spoiled", scores.spoiled.contains(rounds.size())},
                       {"alone", json_of(round.alone, record)},
                       {"shared", json_of(round.shared, record)}});
   }

@@ -14,6 +14,9 @@
 namespace taketurns::trial {
 namespace {
 
+/// A busy host runs a thread late by less than this.
+constexpr Duration kLeastPause = std::chrono::milliseconds(250);
+
 class GroupTransport final : public JobTransport {
  public:
   explicit GroupTransport(Group group) : group_(std::move(group)) {}
@@ -86,8 +89,10 @@ void Stage::open_groups(Policy policy, int jobs) {
   for (Group& group : groups) transports_.push_back(std::make_unique<GroupTransport>(std::move(group)));
 }
 
-void Stage::run_jobs(const std::function<void(size_t, const std::stop_token&)>& body, Duration limit) {
-  const Time deadline = std::chrono::steady_clock::now() + limit;
+Duration Stage::run_jobs(const std::function<void(size_t, const std::stop_token&)>& body, Duration limit) {
+  Time watched = std::chrono::steady_clock::now();
+  const Time deadline = watched + limit;
+  Duration paused{};
   std::stop_source stop;
   std::list<std::future<void>> running;
   std::vector<std::jthread> threads;
@@ -99,10 +104,12 @@ void Stage::run_jobs(const std::function<void(size_t, const std::stop_token&)>& 
     }
     while (!running.empty()) {
       running.front().wait_for(kWatchInterval);
+      const Time now = std::chrono::steady_clock::now();
+      if (const Duration late = now - std::exchange(watched, now) - kWatchInterval; late > kLeastPause) paused += late;
       team_.watch();
       reading("over " + name_, [&] {
         running.remove_if(has_succeeded);
-        if (std::chrono::steady_clock::now() > deadline) throw Error(ErrorCode::deadline, "a sum has stalled");
+        if (now > deadline) throw Error(ErrorCode::deadline, "a sum has stalled");
       });
     }
   } catch (const Error& error) {
@@ -112,6 +119,7 @@ void Stage::run_jobs(const std::function<void(size_t, const std::stop_token&)>& 
     stop.request_stop();
     throw;
   }
+  return paused;
 }
 
 Run Stage::play(const Load& load) {
@@ -120,9 +128,10 @@ Run Stage::play(const Load& load) {
   team_.barrier();
   const Usage before = read_usage();
   const Time start = std::chrono::steady_clock::now();
-  run_jobs([&](size_t job, const std::stop_token& stop) { jobs[job].play(*transports_[job], start, stop); },
+  const Duration paused = run_jobs([&](size_t job, const std::stop_token& stop) { jobs[job].play(*transports_[job], start, stop); },
            2 * (load.length + load.compute) + 3 * team_.options().silence);
   Usage usage = usage_since(before);
+  usage.paused = to_seconds(paused);
 
   Run run{.length = to_seconds(load.length)};
   for (const PeriodicJob& job : jobs) {

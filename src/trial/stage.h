@@ -18,8 +18,8 @@ class Stage {
 
  private:
   void open_groups(Policy policy, int jobs);
-  /// Gives each job a thread, and watches the team until all have returned.
-  void run_jobs(const std::function<void(size_t job, const std::stop_token&)>& body, Duration limit);
+  /// Gives each job a thread, and watches the team until all have returned. Returns Usage::paused.
+  Duration run_jobs(const std::function<void(size_t job, const std::stop_token&)>& body, Duration limit);
 
   Team& team_;
   std::string name_;

@@ -1,6 +1,7 @@
 #include "trial/tcp_links.h"
 
 #include <fmt/format.h>
+#include <net/if.h>
 #include <netinet/tcp.h>
 
 #include <algorithm>
@@ -8,6 +9,8 @@
 #include <list>
 #include <thread>
 
+#include "base/wildcard.h"
+#include "sockets/route.h"
 #include "sockets/socket_address.h"
 
 namespace taketurns::trial {
@@ -33,6 +36,14 @@ Descriptor socket_within(const Address& local, const PortRange& ports) {
   throw errno_error(ports.first == 0 ? "cannot bind a TCP socket" : "the range of ports has too few for TCP");
 }
 
+/// The NIC of the address `local`, if the routes would send its packets by another. Otherwise it is empty.
+std::string nic_to_name(const Address& peer, const Address& local) {
+  const InterfaceIndex own = is_wildcard(local) ? 0 : interface_at(local);
+  std::array<char, IF_NAMESIZE> name{};
+  if (own != 0 && must_name_interface(peer, local, own)) if_indextoname(own, name.data());
+  return name.data();
+}
+
 }  // namespace
 
 std::string default_congestion_control() {
@@ -45,14 +56,37 @@ std::string default_congestion_control() {
 
 TcpLinks::TcpLinks(Team& team)
     : team_(team), local_(team.place().listen), listener_(socket_within(local_, team.options().job.settings.ports)) {
+  const Host& previous = team.hosts()[(team.rank() + team.size() - 1) % team.size()];
+  treat_alike(listener_, Address::resolve(with_port(previous.address, 1)));
   checked(listen(listener_.get(), kMaxCallers), "cannot listen for TCP");
   const auto ports = team.gather<uint16_t>({local_address(listener_.get()).port});
   const int next = (team.rank() + 1) % team.size();
   next_ = Address::resolve(with_port(team.hosts()[next].address, ports[next].front()));
+  // The groups' own TCP connections need ports of the range too.
+  const PortRange& range = team.options().job.settings.ports;
+  room_ = std::ranges::min(team.gather<int>({range.first == 0 ? UINT16_MAX : (range.last - range.first + 1) / 2})).front();
+}
+
+void TcpLinks::treat_alike(const Descriptor& socket, const Address& peer) const {
+  if (const std::string nic = nic_to_name(peer, local_); !nic.empty() &&
+      setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, nic.data(), nic.size()) != 0) {
+    throw errno_error(fmt::format("cannot tie TCP to {}, which needs Linux 5.7 or root", nic));
+  }
+  const int traffic_class = team_.options().job.settings.dscp << 2;
+  checked(setsockopt(socket.get(), IPPROTO_IP, IP_TOS, &traffic_class, sizeof traffic_class), "IP_TOS");
+  if (SocketAddress(local_).family() == AF_INET6)
+    checked(setsockopt(socket.get(), IPPROTO_IPV6, IPV6_TCLASS, &traffic_class, sizeof traffic_class), "IPV6_TCLASS");
+}
+
+std::string TcpLinks::suspects() const {
+  const std::string nic = nic_to_name(next_, local_);
+  if (nic.empty()) return "a firewall may block it";
+  return fmt::format("a firewall may block it, or {} shares its subnet with another NIC and arp_ignore is not 1", nic);
 }
 
 Descriptor TcpLinks::dial(const std::string& congestion) const {
   Descriptor socket = socket_within(local_, team_.options().job.settings.ports);
+  treat_alike(socket, next_);
   if (!congestion.empty() &&
       setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, congestion.data(), congestion.size()) != 0) {
     throw Error(ErrorCode::invalid_argument,
@@ -99,8 +133,8 @@ std::vector<TcpLink> TcpLinks::connect(int count, const std::string& congestion)
     // The host that dials knows more about a failure, so it speaks first.
     const Duration waited = std::chrono::steady_clock::now() - began;
     if (greeted < count && waited > patience) {
-      throw Error(ErrorCode::deadline, fmt::format("TCP to {} had no answer for {}, so a firewall may block it",
-                                                   to_string(next_), to_string(patience)));
+      throw Error(ErrorCode::deadline, fmt::format("TCP to {} had no answer for {}, so {}",
+                                                   to_string(next_), to_string(patience), suspects()));
     }
     if (waited > 2 * patience) throw Error(ErrorCode::deadline, "no TCP connection came from the previous host");
     while (greeted < count && greet(links[greeted].to_next, first_token + greeted)) ++greeted;

@@ -16,7 +16,7 @@ class Team {
   int rank() const { return group_.rank(); }
   int size() const { return group_.size(); }
   /// For an endpoint of a job's.
-  GroupEndpointOptions place() const { return endpoint_options(options_, hosts_[rank()].address); }
+  GroupEndpointOptions place() const { return place_of_jobs(options_, hosts_[rank()].address); }
 
   void barrier();
   /// Returns each host's values, by rank. All must give equally many.

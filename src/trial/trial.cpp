@@ -26,14 +26,14 @@ std::vector<Contender> contenders_of(const Team& team) {
   return all;
 }
 
-// Each round begins with another contender, so that a drift in the network favours none.
+// All rounds have one order. Then no drift, and no single slow spell, can put all of one contender's rounds behind all of
+// another's.
 void play_rounds(Team& team, TcpLinks& tcp, Record& record) {
   const Plan& plan = record.plan;
   const size_t count = record.contenders.size();
   record.rounds.resize(count);
   for (int round = 0; round < plan.rounds; ++round) {
-    for (size_t turn = 0; turn < count; ++turn) {
-      const size_t index = (round + turn) % count;
+    for (size_t index = 0; index < count; ++index) {
       const Contender& contender = record.contenders[index];
       Round& played = record.rounds[index].emplace_back();
       played.alone = Stage(team, tcp, contender, 1).play({plan.size, plan.alone_compute, plan.alone_length});
@@ -51,6 +51,7 @@ Record play_with(Team& team, TcpLinks& tcp) {
   options.on_progress("Measuring the path.");
   Record record{.queue_budget = team.longest(options.job.settings.queue_budget), .contenders = contenders_of(team)};
   record.hosts = team.names();
+  record.has_spare_nics = std::ranges::any_of(team.hosts(), &Host::has_spare_nics);
   const Path path = measure_delays(team, tcp);
   measure_rates(team, tcp, path, record.contenders);
   record.round_trip = path.round_trip;

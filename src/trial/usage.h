@@ -5,7 +5,7 @@
 
 namespace taketurns::trial {
 
-/// The totals so far, without `checking`. If the kernel hides the cores' times, they are zero.
+/// The totals so far, without `checking` and `paused`. If the kernel hides the cores' times, they are zero.
 Usage read_usage();
 Usage usage_since(const Usage& before);
 /// The calling thread's processor time.

@@ -25,29 +25,55 @@ constexpr double kCoresOfABusyJob = 0.7;
 constexpr double kNotableSteal = 0.05;
 constexpr double kLimitingSteal = 0.2;
 constexpr int kIterationsToSettle = 20;
+/// Rounds whose margins differ by less, in points, give one figure.
+constexpr double kSteadyMargin = 5;
 
-Outcome compare(const Figures& own, const Figures& tcp) {
-  if (own.rounds.size() < 2) return Outcome::unclear;
-  const auto [own_best, own_worst] = std::ranges::minmax(own.rounds);
-  const auto [tcp_best, tcp_worst] = std::ranges::minmax(tcp.rounds);
-  if (own_worst < tcp_best && own.slowdown * kEqualWithin < tcp.slowdown) return Outcome::taketurns_won;
-  if (tcp_worst < own_best && tcp.slowdown * kEqualWithin < own.slowdown) return Outcome::tcp_won;
+/// How many times its widest spread a winner must lead by. Equal contenders' rounds fall wholly apart in 1 trial of 3
+/// with two rounds, 1 of 10 with three, and 1 of 35 with four. These make the first two as rare as the last.
+double lead_in_spreads(size_t rounds) { return rounds == 2 ? 4 : rounds == 3 ? 1 : 0; }
+
+bool beats(const Figures& one, const Figures& other) {
+  const auto [best, worst] = std::ranges::minmax(one.counted);
+  const auto [other_best, other_worst] = std::ranges::minmax(other.counted);
+  const double spread = std::max(worst - best, other_worst - other_best);
+  return other_best - worst > lead_in_spreads(one.counted.size()) * spread &&
+         one.slowdown * kEqualWithin < other.slowdown;
+}
+
+Outcome compare(const Figures& own, const Figures& tcp, size_t sound_rounds) {
+  if (sound_rounds < 2) return Outcome::unclear;
+  if (beats(own, tcp)) return Outcome::taketurns_won;
+  if (beats(tcp, own)) return Outcome::tcp_won;
+  const auto [own_best, own_worst] = std::ranges::minmax(own.counted);
+  const auto [tcp_best, tcp_worst] = std::ranges::minmax(tcp.counted);
   const double spread = std::max(own_worst, tcp_worst) / std::min(own_best, tcp_best);
   const double ratio = std::max(own.slowdown, tcp.slowdown) / std::min(own.slowdown, tcp.slowdown);
   return ratio <= kEqualWithin && spread <= kEqualWithin * kEqualWithin ? Outcome::tie : Outcome::unclear;
 }
 
-std::string describe(Outcome outcome, const Figures& own, const Figures& tcp, const std::string& rival) {
-  const double percent = 100 * std::abs(own.slowdown / tcp.slowdown - 1);
-  const auto [own_best, own_worst] = std::ranges::minmax(own.rounds);
-  const auto [tcp_best, tcp_worst] = std::ranges::minmax(tcp.rounds);
+/// Such as "12% less time than on tcp-cubic". `nearest` is the ratio of the two rounds that are closest together.
+std::string margin(double usual, double nearest, const std::string& words) {
+  const double percent = 100 * std::abs(usual - 1), least = 100 * std::abs(nearest - 1);
+  if (percent - least <= kSteadyMargin) return fmt::format("{:.0f}% {}", percent, words);
+  return fmt::format("at least {:.0f}% {}, and typically {:.0f}%", std::floor(least), words, percent);
+}
+
+std::string describe(Outcome outcome, const Figures& own, const Figures& tcp, const std::string& rival,
+                     size_t sound_rounds) {
+  const double usual = own.slowdown / tcp.slowdown;
+  const auto [own_best, own_worst] = std::ranges::minmax(own.counted);
+  const auto [tcp_best, tcp_worst] = std::ranges::minmax(tcp.counted);
   if (outcome == Outcome::taketurns_won)
-    return fmt::format("Taketurns won: iterations took {:.0f}% less time than on {}", percent, rival);
+    return "Taketurns won: iterations took " + margin(usual, own_worst / tcp_best, "less time than on " + rival);
   if (outcome == Outcome::tcp_won)
-    return fmt::format("TCP won: iterations took {:.0f}% more time on Taketurns than on {}", percent, rival);
+    return "TCP won: iterations took " + margin(usual, own_best / tcp_worst, "more time on Taketurns than on " + rival);
   if (outcome == Outcome::tie) return fmt::format("Neither won: Taketurns and {} were within 2% of each other", rival);
   if (own.rounds.size() < 2)
     return fmt::format("One round cannot tell: Taketurns had {:.2f}, and {} had {:.2f}", own_best, rival, tcp_best);
+  if (sound_rounds < 2) {
+    return fmt::format("The runs differ too much to tell: something disturbed {} of {} rounds",
+                       own.rounds.size() - sound_rounds, own.rounds.size());
+  }
   return fmt::format("The runs differ too much to tell: Taketurns had {:.2f} to {:.2f}, and {} had {:.2f} to {:.2f}",
                      own_best, own_worst, rival, tcp_best, tcp_worst);
 }
@@ -126,8 +152,13 @@ Verdict judge(const Record& record, const Scores& scores) {
   for (size_t index = 0; index < all.size(); ++index) {
     if (!record.contenders[index].policy && all[index].slowdown < all[verdict.rival].slowdown) verdict.rival = index;
   }
-  verdict.outcome = compare(all.front(), all[verdict.rival]);
-  verdict.sentence = describe(verdict.outcome, all.front(), all[verdict.rival], record.contenders[verdict.rival].name);
+  const size_t sound_rounds = all.front().rounds.size() - scores.spoiled.size();
+  verdict.outcome = compare(all.front(), all[verdict.rival], sound_rounds);
+  verdict.sentence = describe(verdict.outcome, all.front(), all[verdict.rival], record.contenders[verdict.rival].name, sound_rounds);
+  for (const auto& [round, cause] : scores.spoiled)
+    verdict.notes.push_back(fmt::format("Round {} does not count, since {}.", round + 1, cause));
+  if (record.has_spare_nics)
+    verdict.notes.emplace_back("TAKETURNS_INTERFACE lists several NICs, but each contender played on the same one.");
   for (const size_t index : {size_t{0}, verdict.rival}) {
     const std::string& name = record.contenders[index].name;
     const Limits limits(record, scores, index);

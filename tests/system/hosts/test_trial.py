@@ -2,10 +2,12 @@
 
 import json
 import re
+import signal
+import time
 
 import pytest
 from conftest import PATIENCE, succeeds
-from trial_rig import QUICK, SMALL_JOBS, failure, report_of, three_hosts, trial
+from trial_rig import QUICK, SMALL_JOBS, await_line, failure, report_of, three_hosts, trial
 
 
 @pytest.fixture
@@ -99,6 +101,68 @@ def test_the_hosts_meet_under_their_names_and_play_on_the_chosen_interface(world
     report = report_of([trial(host, "--hosts", "gpu[1-2]", *QUICK, under=chosen) for host in hosts[:2]])
     assert "gpu1 (10.9.0.1), gpu2 (10.9.0.2)" in report
     assert hosts[0].bytes_sent("eth0") < hosts[0].bytes_sent("fast") / 20
+
+
+def count_packets(host, *conditions):
+    """Returns a function that gives the bytes which the host has sent under each condition."""
+    host.filter("postrouting", [f"{condition} counter" for condition in conditions])
+    return lambda: [int(size) for size in re.findall(r"bytes (\d+)", host.run("nft list ruleset"))]
+
+
+@pytest.mark.parametrize(
+    ("listed", "interfaces", "used"),
+    [("10.9.0.[1-2]", "b", "b"), ("10.9.0.[11-12]", "", "b"), ("10.9.0.[1-2]", "a,b", "a"), ("10.9.0.[11-12]", "a,b", "b")],
+)
+def test_both_contenders_play_on_the_same_one_of_two_nics(world, listed, interfaces, used):
+    switch, *hosts = (world.host() for _ in range(3))
+    switch.run("ip link add switch up type bridge")
+    for n, host in enumerate(hosts, 1):
+        host.run("sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.arp_announce=2 net.ipv4.conf.all.rp_filter=2")
+        for nic, number in (("a", n), ("b", 10 + n)):
+            switch.run(f"ip link add {nic}{n} up master switch type veth peer name {nic} netns {host.pid}")
+            host.run(f"""ip address add 10.9.0.{number}/24 dev {nic}; ip link set {nic} up
+                         tc qdisc add dev {nic} root tbf rate 100mbit burst 20k limit 200k""")
+    counts = [
+        count_packets(host, f"oifname {used} ip protocol udp", f"oifname {used} ip protocol tcp", f"oifname != {used}")
+        for host in hosts
+    ]
+    chosen = ("env", f"TAKETURNS_INTERFACE={interfaces}")
+    report = report_of([trial(host, "--hosts", listed, *QUICK, under=chosen) for host in hosts])
+    assert ("lists several NICs" in report) == ("," in interfaces)
+    for udp, tcp, elsewhere in (count() for count in counts):
+        assert elsewhere < min(udp, tcp) / 20
+
+
+def test_tcp_gets_the_class_of_taketurns_data(hosts):
+    count = count_packets(hosts[0], "ip protocol tcp ip dscp 26", "ip protocol tcp ip dscp != 26")
+    marked = ("env", "TAKETURNS_DSCP=26")
+    report_of([trial(host, "--hosts", "10.0.[1-2].2", *QUICK, under=marked) for host in hosts[:2]])
+    in_class, outside = count()
+    assert outside < in_class / 20
+
+
+def test_tcp_gets_no_more_connections_than_its_ports_allow(hosts):
+    options = ("--hosts", "10.0.[1-2].2", "--ports", "20000-20011", *SMALL_JOBS, "--rounds", "1", "--duration", "3s")
+    assert "Every sum was right" in report_of([trial(host, *options) for host in hosts[:2]])
+
+
+def test_the_contenders_alternate_and_a_pause_spoils_its_round(hosts):
+    options = ("--hosts", "10.0.[1-2].2", *SMALL_JOBS, "--connections", "1", "--tcp", "reno", "--rounds", "2")
+    first, second = (trial(host, *options, "--duration", "16s", "--json") for host in hosts[:2])
+    await_line(second, "Playing")
+    count = count_packets(hosts[1], "ip length > 1000")
+    while count()[0] < 500_000:
+        time.sleep(0.01)
+    second.send_signal(signal.SIGSTOP)
+    time.sleep(2)
+    second.send_signal(signal.SIGCONT)
+    output, progress = first.communicate(timeout=PATIENCE)
+    assert re.findall(r"^Round . of 2, ([\w-]+)", progress, re.M) == ["taketurns", "tcp-reno"] * 2
+    report = json.loads(output)
+    assert report["outcome"] == "unclear"
+    assert any("was paused" in note for note in report["notes"])
+    runs = [each[kind] for one in report["contenders"] for each in one["rounds"] for kind in ("alone", "shared")]
+    assert max(run["hosts"][1]["paused"] for run in runs) > 1.9
 
 
 def test_it_works_over_ipv6(world):

@@ -1,10 +1,11 @@
-// Figures, verdicts and reports of made-up records. Their three jobs compute for 0.3 s, and take 0.1 s to sum alone.
+// Figures, verdicts and reports of made-up records.
 #include "trial/report.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
-#include "trial/verdict.h"
+#include "made_up_record.h"
 
 namespace taketurns::trial {
 namespace {
@@ -12,43 +13,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-constexpr double kCompute = 0.3;
-constexpr double kSolo = 0.1;
-constexpr double kLength = 24;
-
-std::vector<Burst> job_with(const std::function<double(double began)>& time_at, double began = 0) {
-  std::vector<Burst> job;
-  for (; job.empty() || job.back().began < kLength; began = job.back().ended + kCompute)
-    job.push_back({began, began + time_at(began), time_at(began)});
-  return job;
-}
-
-/// The jobs start a third of an iteration apart.
-Run run_with(int jobs, double burst) {
-  const Usage idle{.cores = 4, .quota = 4, .elapsed = kLength, .user = 1, .busy = 1};
-  Run run{.length = kLength, .hosts = {idle, idle}};
-  for (int job = 0; job < jobs; ++job)
-    run.jobs.push_back(job_with([=](double) { return burst; }, job * (kCompute + burst) / 3));
-  return run;
-}
-
-/// Takes each contender's slowdown in each round.
-Record record_with(const std::vector<std::vector<double>>& slowdowns) {
-  Record record{.hosts = {"gpu1", "gpu2"},
-                .queue_budget = from_seconds(0.01),
-                .plan = {3, Bytes(1'000'000), from_seconds(kCompute), static_cast<int>(slowdowns.front().size())},
-                .contenders = {{"taketurns", Policy::taketurns}, {"tcp-cubic"}, {"tcp-bbr"}}};
-  record.contenders.resize(slowdowns.size());
-  for (const std::vector<double>& contender : slowdowns) {
-    std::vector<Round>& rounds = record.rounds.emplace_back();
-    for (const double slowdown : contender)
-      rounds.push_back({run_with(1, kSolo), run_with(3, slowdown * (kCompute + kSolo) - kCompute)});
-  }
-  return record;
-}
-
-Verdict verdict_on(const Record& record) { return judge(record, score(record)); }
 
 TEST(TrialFigures, HoldAContenderThatIsSlowAloneToTheFastest) {
   Record record = record_with({{1.25}, {1.1}});
@@ -90,14 +54,52 @@ TEST(TrialVerdict, NamesAWinnerOnlyIfEveryRoundAgrees) {
   const auto sentence = [](const std::vector<std::vector<double>>& all) {
     return verdict_on(record_with(all)).sentence;
   };
-  EXPECT_EQ(sentence({{1.0, 1.1}, {1.3, 1.5}}), "Taketurns won: iterations took 25% less time than on tcp-cubic.");
-  EXPECT_EQ(sentence({{1.3, 1.7}, {1.2, 1.2}}),
+  EXPECT_EQ(sentence({{1.04, 1.06}, {1.38, 1.42}}), "Taketurns won: iterations took 25% less time than on tcp-cubic.");
+  EXPECT_EQ(sentence({{1.48, 1.52}, {1.2, 1.2}}),
             "TCP won: iterations took 25% more time on Taketurns than on tcp-cubic.");
   EXPECT_EQ(sentence({{1.0, 1.0, 1.35}, {1.3, 1.5, 1.5}}),
             "The runs differ too much to tell: Taketurns had 1.00 to 1.35, and tcp-cubic had 1.30 to 1.50.");
   EXPECT_THAT(sentence({{1.0, 1.0}, {1.01, 1.01}}), HasSubstr("Neither won"));
   EXPECT_THAT(sentence({{1.0, 1.4}, {1.2, 1.2}}), HasSubstr("differ too much"));
   EXPECT_THAT(sentence({{1.0}, {1.5}}), HasSubstr("One round cannot tell"));
+}
+
+TEST(TrialVerdict, AsksFewRoundsForAWiderLead) {
+  const auto outcome = [](const std::vector<std::vector<double>>& all) { return verdict_on(record_with(all)).outcome; };
+  EXPECT_EQ(outcome({{1.0, 1.1}, {1.3, 1.5}}), Outcome::unclear);
+  EXPECT_EQ(outcome({{1.3, 1.7}, {1.2, 1.2}}), Outcome::unclear);
+  EXPECT_EQ(outcome({{1.0, 1.1, 1.0}, {1.2, 1.5, 1.4}}), Outcome::unclear);
+  EXPECT_EQ(outcome({{1.0, 1.1, 1.0}, {1.3, 1.45, 1.4}}), Outcome::taketurns_won);
+  EXPECT_EQ(outcome({{1.0, 1.1, 1.0, 1.0}, {1.2, 1.5, 1.4, 1.3}}), Outcome::taketurns_won);
+}
+
+TEST(TrialVerdict, StatesTheMarginThatEveryRoundBearsOut) {
+  EXPECT_EQ(verdict_on(record_with({{1, 1, 1, 1}, {1.12, 1.12, 9, 1.12}})).sentence,
+            "Taketurns won: iterations took 11% less time than on tcp-cubic.");
+  EXPECT_EQ(verdict_on(record_with({{1, 1, 1, 1}, {1.12, 2, 2, 2}})).sentence,
+            "Taketurns won: iterations took at least 10% less time than on tcp-cubic, and typically 50%.");
+}
+
+TEST(TrialVerdict, LeavesOutARoundInWhichAHostWasPaused) {
+  Record record = record_with({{3.0, 1.07, 1.07}, {1, 1, 1}});
+  record.rounds[0][0].shared.hosts[1].paused = 8;
+  const Verdict verdict = verdict_on(record);
+  EXPECT_EQ(verdict.sentence, "TCP won: iterations took 7% more time on Taketurns than on tcp-cubic.");
+  EXPECT_THAT(verdict.notes,
+              ElementsAre("Round 1 does not count, since gpu2 was paused for 8s while taketurns played."));
+  EXPECT_NEAR(score(record).contenders[0].slowest, 1.07, 1e-9);
+  for (const size_t round : {1, 2}) {
+    record.rounds[1][round].alone.hosts[0].paused = 1;
+    EXPECT_THAT(verdict_on(record).sentence, HasSubstr(fmt::format("disturbed {} of 3 rounds", round + 1)));
+  }
+}
+
+TEST(TrialVerdict, LeavesOutARoundInWhichThePathWasSlow) {
+  Record record = record_with({{1, 1, 1}, {1, 1.4, 1}});
+  record.rounds[1][1].alone = run_with(1, 2.5 * kSolo);
+  const Verdict verdict = verdict_on(record);
+  EXPECT_EQ(verdict.outcome, Outcome::tie);
+  EXPECT_THAT(verdict.notes, ElementsAre(HasSubstr("Round 2 does not count, since a lone burst was 150% slower")));
 }
 
 TEST(TrialVerdict, TakesTheBestTcpAsTheRival) {
