@@ -26,14 +26,28 @@ struct TrafficCounts {
   Bytes retransmitted;
   Bytes lost_without_queue;  ///< The losses that no full queue explains.
   Duration busy{};           ///< The time with data that the receiver had room for.
+  Duration contested{};      ///< The part of `busy` in which the flow competed with TCP or the like.
+  /// The mean queueing delays of the data and of its acks, each times the seconds of `busy`.
+  Duration queue_there{};
+  Duration queue_back{};
 
   TrafficCounts operator+(const TrafficCounts& other) const {
-    return {delivered + other.delivered, retransmitted + other.retransmitted,
-            lost_without_queue + other.lost_without_queue, busy + other.busy};
+    return {delivered + other.delivered,
+            retransmitted + other.retransmitted,
+            lost_without_queue + other.lost_without_queue,
+            busy + other.busy,
+            contested + other.contested,
+            queue_there + other.queue_there,
+            queue_back + other.queue_back};
   }
   TrafficCounts operator-(const TrafficCounts& other) const {
-    return {delivered - other.delivered, retransmitted - other.retransmitted,
-            lost_without_queue - other.lost_without_queue, busy - other.busy};
+    return {delivered - other.delivered,
+            retransmitted - other.retransmitted,
+            lost_without_queue - other.lost_without_queue,
+            busy - other.busy,
+            contested - other.contested,
+            queue_there - other.queue_there,
+            queue_back - other.queue_back};
   }
   TrafficCounts& operator+=(const TrafficCounts& other) { return *this = *this + other; }
 };
@@ -98,6 +112,7 @@ struct GroupActivity {
 struct EndpointActivity {
   uint64_t id = 0;  ///< The shards of an endpoint report separately, under one id.
   std::string address;
+  uint64_t site = 0;  ///< A hash of the site that it states, or zero.
   bool is_closed = false;
   Time sampled;
   Duration sampled_unix{};  ///< The same moment as a Unix time.

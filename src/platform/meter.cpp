@@ -87,10 +87,14 @@ void Meter::on_flow(Flow& flow, const FlowReading& reading) {
   const Duration gap = reading.delivered > Bytes() ? std::exchange(flow.without_ack, {}) : Duration();
   const Bytes stray =
       flow.stray_loss.update(reading.delivered > Bytes(), repeated, flow.high_queue >= queue_budget_ / 2);
+  const Duration busy = gap <= kMaxAckGap ? gap : Duration();
   const TrafficCounts counts{.delivered = reading.delivered,
                              .retransmitted = repeated,
                              .lost_without_queue = stray,
-                             .busy = gap <= kMaxAckGap ? gap : Duration()};
+                             .busy = busy,
+                             .contested = reading.is_contested ? busy : Duration(),
+                             .queue_there = from_seconds(to_seconds(reading.queue) * to_seconds(busy)),
+                             .queue_back = from_seconds(to_seconds(reading.queue_back) * to_seconds(busy))};
   flow.unreported += counts;
   flow.updated = now;
   flow.busy_streams += reading.change;
@@ -190,7 +194,8 @@ void Meter::recover(Time time) noexcept {
 
 EndpointActivity Meter::sample() {
   const Time now = clock_.now();
-  EndpointActivity all{.sampled = now,
+  EndpointActivity all{.site = site_,
+                       .sampled = now,
                        .total = total_,
                        .collectives = collectives_,
                        .failure = failure_,

@@ -59,6 +59,8 @@ class Meter {
     Bytes retransmitted;  ///< Since the flow began.
     Duration queue{};
     bool is_overlapped = false;
+    Duration queue_back{};  ///< On the way of the acks.
+    bool is_contested = false;
   };
 
   struct Group {
@@ -76,6 +78,7 @@ class Meter {
   /// Takes over the flow's counts. `peer` gives the rest.
   void report(Flow& flow, const Address& address, PeerActivity peer);
 
+  void set_site(uint64_t site) { site_ = site; }
   Groups::iterator add_group(Group group);
   void remove_group(Groups::iterator group) noexcept;
   SegmentLog& waiting() { return waiting_; }
@@ -115,6 +118,7 @@ class Meter {
   SegmentLog sending_;
   SegmentLog waiting_;
   TrafficCounts total_;
+  uint64_t site_ = 0;
   uint64_t collectives_ = 0;
   std::pair<Time, Bytes> last_step_;
   std::map<uint64_t, Peer> peers_;

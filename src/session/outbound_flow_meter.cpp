@@ -7,11 +7,14 @@ namespace taketurns {
 
 void OutboundFlow::measure(int change, Bytes delivered) {
   const std::optional<BurstProgress> burst = context_.bursts.progress(burst_part_);
+  const PathEstimate path = udp_ ? udp_->control().path().estimate() : PathEstimate();
   context_.meter->on_flow(metered_, {.change = change,
                                      .delivered = delivered,
                                      .retransmitted = totals_.retransmitted,
-                                     .queue = udp_ ? udp_->control().path().queueing() : Duration(),
-                                     .is_overlapped = burst && burst->overlapped});
+                                     .queue = path.queueing,
+                                     .is_overlapped = burst && burst->overlapped,
+                                     .queue_back = std::max(path.both_ways - path.queueing, Duration()),
+                                     .is_contested = udp_ && udp_->control().status().guard == "competing"});
 }
 
 void OutboundFlow::report_to_meter(bool reads_streams) {

@@ -114,6 +114,7 @@ void read_endpoints(Rank& rank, double correction, Duration now) {
   for (const EndpointActivity& endpoint : rank.snapshot->endpoints) {
     const double origin = origin_of(*rank.snapshot, endpoint, now) + correction;
     if (rank.address.empty()) rank.address = endpoint.address;
+    rank.site = std::max(rank.site, endpoint.site);
     rank.sampled = std::max(rank.sampled, origin + seconds(endpoint.sampled));
     append(rank.sending, endpoint.sending, origin);
     append(rank.waiting, endpoint.waiting, origin);
@@ -141,6 +142,9 @@ void read_flows(Job& job) {
     if (peer.recent.lost_without_queue * 3 >= peer.recent.retransmitted)
       flow.lost += count(peer.recent.lost_without_queue);
     flow.busy = std::max(flow.busy, to_seconds(peer.recent.busy));  // Shards send side by side.
+    flow.contested = std::max(flow.contested, to_seconds(peer.recent.contested));
+    flow.queue_there = std::max(flow.queue_there, to_seconds(peer.recent.queue_there));
+    flow.queue_back = std::max(flow.queue_back, to_seconds(peer.recent.queue_back));
     flow.round_trip = std::max(flow.round_trip, to_seconds(peer.round_trip));
     flow.noise = std::max(flow.noise, to_seconds(peer.noise));
     flow.is_silent |= peer.is_silent;

@@ -33,6 +33,9 @@ struct Flow {
   double bytes = 0;
   double lost = 0;  ///< Other than behind a full queue.
   double busy = 0;
+  double contested = 0;  ///< These three are as in TrafficCounts.
+  double queue_there = 0;
+  double queue_back = 0;
   double round_trip = 0;
   double noise = 0;
   bool is_silent = false;
@@ -53,6 +56,7 @@ struct Rank {
   const Snapshot* snapshot = nullptr;
   int number = -1;  ///< Negative if unknown.
   std::string address;
+  uint64_t site = 0;  ///< As in EndpointActivity.
   double started = 0;
   double written = 0;
   double sampled = 0;         ///< When its endpoints last reported.

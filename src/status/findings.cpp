@@ -49,6 +49,20 @@ std::string capitalized(std::string text) {
   return text;
 }
 
+double busy_between(const Span& span, double from, double to) {
+  const double common = std::min(span.end, to) - std::max(span.start, from);
+  return common > 0 ? span.busy * common / (span.end - span.start) : 0;
+}
+
+double busy_between(const std::vector<Span>& spans, double from, double to) {
+  double busy = 0;
+  for (const Span& span : spans) {
+    if (span.start >= to) break;
+    busy += busy_between(span, from, to);
+  }
+  return std::min(busy, to - from);
+}
+
 std::vector<Pause> pauses_between(const std::vector<Span>& spans) {
   std::vector<Pause> pauses;
   double end = spans.empty() ? 0 : spans.front().end;

@@ -42,7 +42,7 @@ std::optional<Finding> find_failure(const Job& job);
 Stall find_stall(const Job& job);
 std::vector<Finding> find_stragglers(const Job& job);
 /// A link that the job shares with others may be slow or drop packets, so less is held against one path of such a job.
-std::vector<Finding> find_bad_nics(const Job& job, bool meets_others);
+std::vector<Finding> find_bad_nics(const Job& job, bool may_be_slowed);
 
 /// Such as "rank 3 on gpu07", or "ranks 3, 4 and 5 on gpu07".
 std::string name_ranks(const Job& job, std::span<const size_t> ranks);
@@ -58,6 +58,8 @@ struct Pause {
   double end;
 };
 
+double busy_between(const Span& span, double from, double to);
+double busy_between(const std::vector<Span>& spans, double from, double to);
 /// The gaps between a rank's spans.
 std::vector<Pause> pauses_between(const std::vector<Span>& spans);
 /// The gaps in its sending that are long enough to be its computing, and are not spent waiting for other ranks.

@@ -1,5 +1,6 @@
 #include "status/history.h"
 
+#include <map>
 #include <numeric>
 #include <tuple>
 
@@ -10,6 +11,10 @@ namespace {
 
 // A job that has sent nothing for so many seconds has no traffic to judge.
 constexpr double kMaxAge = 60;
+// A rank sets the pace if it has lately been busy for this part of the longest time, and has sent a fair amount.
+constexpr double kPartOfLongest = 0.85;
+constexpr double kPartOfMost = 0.25;
+constexpr double kTimeOfPace = 8;
 
 Sent plus(const Sent& sum, const Sent& more, double times) {
   return {sum.busy + times * more.busy, sum.overlapped + times * more.overlapped, sum.bytes + times * more.bytes,
@@ -26,6 +31,32 @@ double period_of(const std::vector<Pause>& pauses) {
   return pauses.size() < 2 ? 0 : (pauses.back().end - pauses.front().end) / static_cast<double>(pauses.size() - 1);
 }
 
+double slow_part_of(const Job& job, const std::vector<const Rank*>& ranks) {
+  std::map<const Rank*, double> longest;
+  for (const Rank* rank : ranks) longest[rank] = 0;
+  for (const Flow& flow : job.flows) {
+    if (const auto own = longest.find(&job.ranks[flow.from]); own != longest.end())
+      own->second = std::max(own->second, flow.busy);
+  }
+  double slow = 0, all = 0;
+  for (const Flow& flow : job.flows) {
+    const auto own = longest.find(&job.ranks[flow.from]);
+    if (own == longest.end()) continue;
+    all += flow.bytes;
+    slow += flow.busy >= own->second / 2 ? flow.bytes : 0;
+  }
+  return slow > 0 ? slow / all : 1;
+}
+
+double calls_in_a_burst_of(const Rank& rank) {
+  double calls = 0, bursts = 1;
+  for (const EndpointActivity& endpoint : rank.snapshot->endpoints) {
+    calls += static_cast<double>(endpoint.collectives);
+    bursts = std::max(bursts, static_cast<double>(endpoint.bursts));
+  }
+  return std::max(1.0, calls / bursts);
+}
+
 }  // namespace
 
 History::History(const Job& job) {
@@ -35,9 +66,11 @@ History::History(const Job& job) {
   if (top_rate == 0 || busiest.sending.back().end < -kMaxAge) return;
   std::vector<Pause> pauses;
   std::vector<std::pair<double, double>> lengths, trips;
+  std::vector<const Rank*> ranks;
   double start = -HUGE_VAL;
   known_until = busiest.sampled;
   for (const Rank& rank : job.ranks) {
+    ranks.push_back(&rank);
     senders += rate_of(rank) / top_rate;
     if (rate_of(rank) < top_rate / 2) continue;
     // A rank that sends, waits for a straggler and sends again seems to have two bursts. The straggler has one.
@@ -51,30 +84,58 @@ History::History(const Job& job) {
   for (const Flow& flow : job.flows) trips.emplace_back(flow.round_trip, flow.bytes);
   grain = weighted_quantile(lengths, 0.5);
   round_trip = weighted_quantile(trips, 0.95);
-  add_up(job);
-  if (sums_.empty()) return;  // Its files claim bytes that took no time.
+  all = Sending(ranks, senders);
+  if (!all.end()) return;  // Its files claim bytes that took no time.
+  find_pace(job, top_rate, *all.end() - std::max(kTimeOfPace, 3 * period_of(pauses)));
+  calls_in_a_burst = calls_in_a_burst_of(busiest);
 
   const double end = std::min(known_until, busiest.sending.back().end);
   std::vector<double> computing;
   for (const Pause& pause : pauses) {
     if (const double cut = std::midpoint(pause.start, pause.end); cut > start && cut < known_until) cuts.push_back(cut);
-    computing.push_back(pause.length() - between(pause.start, pause.end).busy);
+    computing.push_back(pause.length() - all.between(pause.start, pause.end).busy);
   }
   is_periodic = cuts.size() > 1 && end - cuts.back() < kStaleAfter + 3 * period_of(pauses);
   if (is_periodic) {
     jitter = (quantile(computing, 0.75) - quantile(computing, 0.25)) / kDeviationsBetweenQuartiles;
     // The pause that is under way ends a burst too.
-    if (const double cut = sums_.back().first + median(computing) / 2; cut < known_until) cuts.push_back(cut);
+    if (const double cut = *all.end() + median(computing) / 2; cut < known_until) cuts.push_back(cut);
     return;
   }
   cuts.clear();
   for (auto ago = static_cast<int>(std::clamp(end - start, 1.0, kMaxAge)); ago >= 0; --ago) cuts.push_back(end - ago);
 }
 
-void History::add_up(const Job& job) {
-  std::vector<std::tuple<double, int, const Span*>> edges;
+void History::find_pace(const Job& job, double top_rate, double since) {
+  std::vector<std::pair<double, const Rank*>> loads;
   for (const Rank& rank : job.ranks) {
-    for (const Span& span : rank.sending) {
+    if (rate_of(rank) == 0) continue;
+    const double from = std::max(since, known_from), to = std::max(from + 1e-3, known_until);
+    const bool counts = rate_of(rank) >= kPartOfMost * top_rate;
+    loads.emplace_back(counts ? busy_between(rank.sending, from, to) : 0, &rank);
+  }
+  const double longest = std::ranges::max(loads).first;
+  std::vector<const Rank*> setters;
+  double rates = 0;
+  for (const auto& [busy, rank] : loads) {
+    if (busy >= kPartOfLongest * longest) {
+      setters.push_back(rank);
+      rates += rate_of(*rank);
+    } else {
+      runner_up = std::max(runner_up, busy / longest);
+    }
+  }
+  pace_setters = static_cast<int>(setters.size());
+  slow_part = slow_part_of(job, setters);
+  has_waiting_senders = setters.size() < loads.size();
+  pace = Sending(setters, pace_setters);
+  senders *= top_rate * pace_setters / rates;
+}
+
+Sending::Sending(const std::vector<const Rank*>& ranks, double senders) {
+  std::vector<std::tuple<double, int, const Span*>> edges;
+  for (const Rank* rank : ranks) {
+    for (const Span& span : rank->sending) {
       if (span.busy > 0 && span.end > span.start)
         edges.insert(edges.end(), {{span.start, 1, &span}, {span.end, -1, &span}});
     }
@@ -94,18 +155,20 @@ void History::add_up(const Job& job) {
   }
 }
 
-Sent History::until(double time) const {
+std::optional<double> Sending::end() const { return sums_.empty() ? std::nullopt : std::optional(sums_.back().first); }
+
+Sent Sending::until(double time) const {
   const auto next = std::ranges::upper_bound(sums_, time, {}, &std::pair<double, Sent>::first);
   if (next == sums_.begin()) return {};
   const auto& [from, sum] = *std::prev(next);
   return next == sums_.end() ? sum : plus(sum, plus(next->second, sum, -1), (time - from) / (next->first - from));
 }
 
-Sent History::between(double from, double to) const { return plus(until(to), until(from), -1); }
+Sent Sending::between(double from, double to) const { return plus(until(to), until(from), -1); }
 
-bool History::sends(double time) const { return between(time, time + 1e-6).busy > 0; }
+bool Sending::sends(double time) const { return between(time, time + 1e-6).busy > 0; }
 
-std::vector<double> History::moments(double from, double to, int count) const {
+std::vector<double> Sending::moments(double from, double to, int count) const {
   const double first = until(from).busy, busy = until(to).busy - first;
   std::vector<double> times;
   for (int step = 0; step < count; ++step) {

@@ -4,11 +4,17 @@
 
 namespace taketurns::status {
 
+struct Range {
+  double least = 0;
+  double most = 0;
+};
+
 /// A job's use of the network in its latest bursts. Parts are of the time that those span.
 struct Traffic {
   History history;
   std::vector<size_t> rivals;  ///< The jobs with which it shares a link, or may.
   bool meets_others = false;   ///< It surely does.
+  bool may_be_slowed = false;  ///< A job that is not known to be elsewhere has sent at the same times.
   double judged = 0;           ///< That time, and when it ends.
   double judged_until = 0;
   double period = 0;       ///< The mean time from one burst to the next. Zero if it has sent nothing.
@@ -16,8 +22,11 @@ struct Traffic {
   double sending_part = 0;
   double lost_part = 0;         ///< It would not have needed this time without its rivals.
   double lately_lost_part = 0;  ///< The same in the last few seconds.
-  bool knows_loss = false;      ///< Otherwise it has sent too little, and those two are zero.
-  double path_rate = 0;         ///< What each sender would get without them, in bytes a second.
+  bool knows_loss = false;      ///< Otherwise those two are the least that the files allow.
+  Range lost_range{0, 1};       ///< What the files allow.
+  Range lately_lost_range{0, 1};
+  bool is_settled = false;  ///< Otherwise it has sent too little to show any loss.
+  double path_rate = 0;     ///< What each sender would get without them, in bytes a second.
 };
 
 /// Some jobs, and their last few periods, which are both drawn and judged.

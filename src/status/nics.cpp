@@ -5,6 +5,7 @@
 #include <set>
 
 #include "status/findings.h"
+#include "status/samples.h"
 
 namespace taketurns::status {
 namespace {
@@ -22,6 +23,11 @@ constexpr double kMaxRatePart = 0.65;
 constexpr double kMinBusyOfSlow = 0.5;
 // More faulty hosts than this point to a link that they share.
 constexpr size_t kMaxFaultyHosts = 8;
+// A path leaves the site if its round trip is longer than the job's shortest by this factor, and by these seconds.
+constexpr double kFarFactor = 3;
+constexpr double kFarExcess = 0.003;
+// A path that has competed with TCP for this part of its time has a neighbour.
+constexpr double kContestedPart = 0.5;
 
 struct Path {
   double rate() const { return bytes / busy; }
@@ -31,6 +37,9 @@ struct Path {
   double bytes = 0;
   double lost = 0;
   double busy = 0;
+  double contested = 0;  // This is a part of `busy`, and the next two are means over it.
+  double queue_there = 0;
+  double queue_back = 0;
 };
 
 class Hosts {
@@ -45,22 +54,45 @@ class Hosts {
     for (size_t index = 0; firsts.size() == 1 && index < hosts_.size(); ++index) hosts_[index] = index;
   }
 
-  std::vector<Path> busy_paths() const {
+  /// The paths within each site. The way between sites is slower or loses more with no NIC at fault.
+  std::map<uint64_t, std::vector<Path>> busy_paths() const {
+    double shortest = HUGE_VAL;
+    for (const Flow& flow : job_.flows) {
+      if (hosts_[flow.from] != hosts_[flow.to] && flow.round_trip > 0) shortest = std::min(shortest, flow.round_trip);
+    }
     std::map<std::pair<size_t, size_t>, Path> by_ends;
     double largest = 0;
     for (const Flow& flow : job_.flows) {
       const size_t from = hosts_[flow.from], to = hosts_[flow.to];
       if (from == to || flow.busy <= 0 || !job_.ranks[flow.from].is_running()) continue;
+      const bool is_far = flow.round_trip > std::max(kFarFactor * shortest, shortest + kFarExcess);
+      if (is_far || job_.ranks[from].site != job_.ranks[to].site) continue;
       Path& path = by_ends.try_emplace({from, to}, Path{from, to}).first->second;
       largest = std::max(largest, path.bytes += flow.bytes);
       path.lost += flow.lost;
-      path.busy = std::max(path.busy, flow.busy);
+      if (flow.busy <= path.busy) continue;
+      path.busy = flow.busy;
+      path.contested = flow.contested / flow.busy;
+      path.queue_there = flow.queue_there / flow.busy;
+      path.queue_back = flow.queue_back / flow.busy;
     }
-    std::vector<Path> paths;
+    std::map<uint64_t, std::vector<Path>> by_site;
     for (const auto& [ends, path] : by_ends) {
-      if (path.bytes >= std::max(kMinBytes, kMinPartOfLargest * largest)) paths.push_back(path);
+      if (path.bytes >= std::max(kMinBytes, kMinPartOfLargest * largest))
+        by_site[job_.ranks[path.from].site].push_back(path);
     }
-    return paths;
+    return by_site;
+  }
+
+  /// The rate that the host's ranks have lately reached in a tenth of their sending.
+  double good_rate(size_t host) const {
+    std::vector<std::pair<double, double>> rates;
+    for (const size_t rank : ranks_on({host})) {
+      for (const Span& span : job_.ranks[rank].sending) {
+        if (span.busy > 0 && span.end > -kJudged) rates.emplace_back(span.bytes / span.busy, span.busy);
+      }
+    }
+    return weighted_quantile(rates, 0.9);
   }
 
   std::string name(size_t host) const {
@@ -147,6 +179,35 @@ std::vector<Finding> find_lossy(const Job& job, const Hosts& hosts, std::vector<
 
 std::string rate_text(double bytes_per_second) { return to_string(Rate::bytes_per_second(bytes_per_second)) + "/s"; }
 
+/// The host at which a slow path has its queue, if that shows: the acks of its fast paths then wait there too. A link
+/// between racks slows the same paths of a ring, and delays no fast path's acks.
+std::optional<size_t> host_with_queue(const Path& slow, std::span<const Path> fast) {
+  constexpr double kPartOfQueue = 0.4, kTimesUsual = 2;
+  const auto shares_the_port = [&](const Path& path) { return path.to == slow.from || path.from == slow.to; };
+  double usual = HUGE_VAL;
+  const Path* worst = nullptr;
+  for (const Path& path : fast) {
+    usual = std::min(usual, path.queue_back);
+    if (shares_the_port(path) && (worst == nullptr || path.queue_back > worst->queue_back)) worst = &path;
+  }
+  if (worst == nullptr || worst->queue_back <= kTimesUsual * usual + kPartOfQueue * slow.queue_there)
+    return std::nullopt;
+  return worst->to == slow.from ? slow.from : slow.to;
+}
+
+/// The host whose own link explains these slow paths, which have an end in common.
+std::optional<size_t> slow_host(const std::vector<Path>& slow, std::span<const Path> fast) {
+  const std::vector<size_t> ends = common_ends(slow);
+  const std::optional<size_t> host = ends.size() == 1 ? ends.front() : host_with_queue(slow.front(), fast);
+  for (const Path& path : slow) {
+    const auto runs_beside = [&](const Path& other) {
+      return path.from == host ? other.from == host : other.to == host;
+    };
+    if (path.contested > kContestedPart || std::ranges::any_of(fast, runs_beside)) return std::nullopt;
+  }
+  return host;
+}
+
 std::vector<Finding> find_slow(const Job& job, const Hosts& hosts, const std::vector<Path>& paths) {
   std::vector<Path> sorted = paths;
   std::ranges::sort(sorted, {}, &Path::rate);
@@ -165,19 +226,30 @@ std::vector<Finding> find_slow(const Job& job, const Hosts& hosts, const std::ve
       sum->busy = std::max(sum->busy, path.busy);
     }
   }
-  std::vector<double> others;
-  for (const Path& path : std::span(sorted).subspan(count))
+  const std::span<const Path> fast = std::span(sorted).subspan(count);
+  if (count == 0) return {};
+  std::vector<double> others, good_rates;
+  std::set<size_t> fast_senders;
+  for (const Path& path : fast) {
     others.push_back(std::max(path.rate(), sent[path.from].rate()));
-  sorted.resize(count);
+    if (fast_senders.insert(path.from).second) good_rates.push_back(hosts.good_rate(path.from));
+  }
   std::vector<Finding> findings;
-  for (const std::vector<Path>& slow : by_common_host(sorted)) {
-    const std::vector<size_t> ends = common_ends(slow);
+  for (const std::vector<Path>& slow : by_common_host({sorted.begin(), sorted.end() - std::ssize(fast)})) {
+    const std::optional<size_t> host = slow_host(slow, fast);
+    if (!host) continue;
+    const double limit = kMaxRatePart * median(others);
     std::vector<double> own(slow.size());
     std::ranges::transform(slow, own.begin(),
-                           [&](const Path& path) { return (path.from == ends[0] ? sent : received)[ends[0]].rate(); });
+                           [&](const Path& path) { return (path.from == host ? sent : received)[*host].rate(); });
+    // A slow NIC is never fast. Traffic that writes no files here lets a path be fast now and then.
+    const auto is_fast_at_times = [&](const Path& path) {
+      return path.bytes == sent[path.from].bytes &&
+             hosts.good_rate(path.from) > std::max(limit, kMaxRatePart * median(good_rates));
+    };
     const double busy = std::ranges::max(slow, {}, &Path::busy).busy;
-    if (median(own) > kMaxRatePart * median(others) || busy < kMinBusyOfSlow) continue;
-    findings.push_back(blame(job, hosts, Kind::slow_nic, ends,
+    if (median(own) > limit || busy < kMinBusyOfSlow || std::ranges::any_of(slow, is_fast_at_times)) continue;
+    findings.push_back(blame(job, hosts, Kind::slow_nic, {*host},
                              fmt::format("is slow: it carries {}, and the job's others {}", rate_text(median(own)),
                                          rate_text(median(others)))));
   }
@@ -204,13 +276,15 @@ std::vector<Finding> find_stated_slow(const Job& job, const Hosts& hosts, const 
 
 }  // namespace
 
-std::vector<Finding> find_bad_nics(const Job& job, bool meets_others) {
+std::vector<Finding> find_bad_nics(const Job& job, bool may_be_slowed) {
   const Hosts hosts(job);
-  const std::vector<Path> paths = hosts.busy_paths();
-  std::vector<Finding> findings = find_lossy(job, hosts, paths, meets_others ? 1 : 2);
-  std::vector<Finding> slow = find_stated_slow(job, hosts, paths);
-  if (slow.empty() && !meets_others) slow = find_slow(job, hosts, paths);
-  std::ranges::move(slow, std::back_inserter(findings));
+  std::vector<Finding> findings;
+  for (const auto& [site, paths] : hosts.busy_paths()) {
+    std::ranges::move(find_lossy(job, hosts, paths, may_be_slowed ? 1 : 2), std::back_inserter(findings));
+    std::vector<Finding> slow = find_stated_slow(job, hosts, paths);
+    if (slow.empty() && !may_be_slowed) slow = find_slow(job, hosts, paths);
+    std::ranges::move(slow, std::back_inserter(findings));
+  }
   return findings;
 }
 

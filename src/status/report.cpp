@@ -22,6 +22,24 @@ std::string_view state_of(const Report& report, size_t job) {
   return std::ranges::any_of(report.jobs[job].ranks, was_cut_short) ? "unknown" : "ended";
 }
 
+/// Without groups, the files do not show how much of a delay the job's computing hides.
+bool may_hide_delays(const Job& job) { return job.ranks.front().groups.empty() || job.has_both_backends(); }
+
+std::string describe_loss(const Job& job, const Traffic& traffic) {
+  if (!traffic.is_settled) return "has sent too little to show what it loses";
+  const auto [least, most] = traffic.lately_lost_range;
+  if (!traffic.knows_loss) {
+    return fmt::format("loses {:.0f}% to {:.0f}% of its time to other jobs", may_hide_delays(job) ? 0 : 100 * least,
+                       100 * most);
+  }
+  std::string text =
+      fmt::format("loses {}{:.1f}% of its time to other jobs",
+                  traffic.lost_part > 0 && may_hide_delays(job) ? "at most " : "", 100 * traffic.lately_lost_part);
+  if (std::abs(traffic.lately_lost_part - traffic.lost_part) > 0.03)
+    text += fmt::format(". Over the last {} that was {:.1f}%", time_text(traffic.judged), 100 * traffic.lost_part);
+  return text;
+}
+
 std::string describe_job(const Report& report, size_t index, bool shows_user) {
   const Job& job = report.jobs[index];
   const Stall& stall = report.stalls[index];
@@ -43,17 +61,10 @@ std::string describe_job(const Report& report, size_t index, bool shows_user) {
   }
   if (!stale.empty()) text += fmt::format("  There is no recent file from {}.\n", name_ranks(job, stale));
   if (traffic.period > 0) {
-    // Without groups, the files do not show how much of a delay the job's computing hides.
-    const bool is_upper_bound = traffic.lost_part > 0 && (job.ranks.front().groups.empty() || job.has_both_backends());
     const std::string bursts = fmt::format("{} every {}, ", to_string(Bytes(1) * std::min(traffic.burst_bytes, 1e18)),
                                            time_text(traffic.period));
-    std::string loss = fmt::format("loses {}{:.1f}% of its time to other jobs", is_upper_bound ? "at most " : "",
-                                   100 * traffic.lately_lost_part);
-    if (std::abs(traffic.lately_lost_part - traffic.lost_part) > 0.03)
-      loss += fmt::format(". Over the last {} that was {:.1f}%", time_text(traffic.judged), 100 * traffic.lost_part);
     text += fmt::format("  It sends {}for {:.0f}% of its time, and {}.\n", traffic.history.is_periodic ? bursts : "",
-                        100 * traffic.sending_part,
-                        traffic.knows_loss ? loss : "has sent too little to show what it loses");
+                        100 * traffic.sending_part, describe_loss(job, traffic));
   }
   return text;
 }
@@ -65,9 +76,9 @@ std::string describe(const Report& report, const Meeting& meeting, std::string_v
   for (const size_t job : meeting.jobs) {
     const Traffic& own = report.sharing.traffic[job];
     rows.push_back({fmt::format("{:.24}", names.emplace_back(report.jobs[job].name)),
-                    [&own](double time) { return own.history.sends(time); },
+                    [&own](double time) { return own.history.all.sends(time); },
                     [&](size_t row) { return std::ranges::binary_search(own.rivals, meeting.jobs[row]); },
-                    own.history.moments(meeting.from, meeting.to, 10 * static_cast<int>(style.columns))});
+                    own.history.all.moments(meeting.from, meeting.to, 10 * static_cast<int>(style.columns))});
   }
   return fmt::format("\n{} {}.\n{}", in_words(names), verdict, draw_timeline(rows, meeting.from, meeting.to, style));
 }
@@ -107,7 +118,7 @@ Report analyze(std::span<const Snapshot> snapshots, Duration now) {
     if (stall.hang) findings.push_back(*stall.hang);
     if (stall.hang || !job.is_running()) continue;
     findings = find_stragglers(job);
-    std::ranges::move(find_bad_nics(job, report.sharing.traffic[index].meets_others), std::back_inserter(findings));
+    std::ranges::move(find_bad_nics(job, report.sharing.traffic[index].may_be_slowed), std::back_inserter(findings));
   }
   return report;
 }
@@ -148,6 +159,7 @@ std::string to_json(const Report& report) {
       }
       return described;
     };
+    const auto bounds = [&job](const Range& range) { return Json{may_hide_delays(job) ? 0 : range.least, range.most}; };
     Json findings = Json::array();
     for (const Finding& finding : report.findings[index])
       findings.push_back(
@@ -164,6 +176,8 @@ std::string to_json(const Report& report) {
                            {"lost_fraction", traffic.lost_part},
                            {"lately_lost_fraction", traffic.lately_lost_part},
                            {"lost_is_known", traffic.knows_loss},
+                           {"lost_range", bounds(traffic.lost_range)},
+                           {"lately_lost_range", bounds(traffic.lately_lost_range)},
                            {"judged_from", traffic.judged_until - traffic.judged},
                            {"judged_until", traffic.judged_until}});
   }

@@ -29,20 +29,6 @@ struct Lateness {
   double window = 0;
 };
 
-double busy_between(const Span& span, double from, double to) {
-  const double common = std::min(span.end, to) - std::max(span.start, from);
-  return common > 0 ? span.busy * common / (span.end - span.start) : 0;
-}
-
-double busy_between(const std::vector<Span>& spans, double from, double to) {
-  double busy = 0;
-  for (const Span& span : spans) {
-    if (span.start >= to) break;
-    busy += busy_between(span, from, to);
-  }
-  return std::min(busy, to - from);
-}
-
 /// The pauses that a rank did not spend waiting for others.
 std::vector<Pause> without_waits(const std::vector<Pause>& pauses, const std::vector<Span>& waiting) {
   std::vector<double> waited(pauses.size());

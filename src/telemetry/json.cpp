@@ -43,6 +43,9 @@ void each_field(Is<TrafficCounts> auto& counts, const auto& field) {
   field("retransmitted", counts.retransmitted);
   field("lost_without_queue", counts.lost_without_queue);
   field("busy", counts.busy);
+  field("contested", counts.contested);
+  field("queue_there", counts.queue_there);
+  field("queue_back", counts.queue_back);
 }
 
 void each_field(Is<PeerActivity> auto& peer, const auto& field) {
@@ -97,6 +100,7 @@ void each_field(Is<GroupActivity> auto& group, const auto& field) {
 void each_field(Is<EndpointActivity> auto& endpoint, const auto& field) {
   field("id", Hex{endpoint.id});
   field("address", endpoint.address);
+  field("site", Hex{endpoint.site});
   field("is_closed", endpoint.is_closed);
   field("sampled", endpoint.sampled);
   field("sampled_unix", endpoint.sampled_unix);

@@ -52,7 +52,8 @@ void add_usage(const Run& run, std::vector<Usage>& sums) {
 }
 
 Figures figures_of(const std::vector<Round>& rounds, const Scores& scores, double compute) {
-  Figures figures{.alone = mean_burst_in(rounds, &Round::alone, scores), .shared = mean_burst_in(rounds, &Round::shared, scores)};
+  Figures figures{.alone = mean_burst_in(rounds, &Round::alone, scores),
+                  .shared = mean_burst_in(rounds, &Round::shared, scores)};
   std::vector<double> slowdowns;
   for (const Round& round : rounds) {
     const bool is_counted = counts(figures.rounds.size(), rounds, scores);
@@ -82,7 +83,8 @@ Figures figures_of(const std::vector<Round>& rounds, const Scores& scores, doubl
 Scores score(const Record& record) {
   Scores scores{.spoiled = find_spoiled_rounds(record)};
   double solo = to_seconds(kForever);
-  for (const std::vector<Round>& rounds : record.rounds) solo = std::min(solo, mean_burst_in(rounds, &Round::alone, scores));
+  for (const std::vector<Round>& rounds : record.rounds)
+    solo = std::min(solo, mean_burst_in(rounds, &Round::alone, scores));
   const double compute = to_seconds(record.plan.compute);
   scores.ideal_iteration = compute + solo;
   scores.bound = 1.5 * record.plan.jobs * solo + to_seconds(record.queue_budget);

@@ -8,13 +8,13 @@ namespace taketurns::trial {
 /// A slowdown is an iteration's time over the ideal one. It leaves out the first third of each run. Only `rounds`
 /// and the counts of bursts cover spoiled rounds, unless all are spoiled.
 struct Figures {
-  double alone = 0;            ///< A lone job's mean burst.
-  double shared = 0;           ///< The same among the other jobs.
-  double slowdown = 0;         ///< The median of `counted`.
-  std::vector<double> rounds;  ///< Each is the mean over the jobs, so that a starved one counts in full.
+  double alone = 0;             ///< A lone job's mean burst.
+  double shared = 0;            ///< The same among the other jobs.
+  double slowdown = 0;          ///< The median of `counted`.
+  std::vector<double> rounds;   ///< Each is the mean over the jobs, so that a starved one counts in full.
   std::vector<double> counted;  ///< The same without the spoiled rounds.
-  double slowest = 0;          ///< The slowdown that 1% of the iterations reach.
-  int bursts = 0;              ///< These three count whole shared runs.
+  double slowest = 0;           ///< The slowdown that 1% of the iterations reach.
+  int bursts = 0;               ///< These three count whole shared runs.
   int late = 0;
   double longest = 0;
   std::vector<Usage> hosts;  ///< The sums over the shared runs.

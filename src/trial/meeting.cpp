@@ -26,7 +26,8 @@ struct Card {
   Host host;
   std::map<std::string, std::string> terms;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, rank, other_place, host.name, host.address, host.member, host.tcp, host.has_spare_nics, terms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, rank, other_place, host.name, host.address, host.member, host.tcp,
+                                   host.has_spare_nics, terms)
 
 constexpr std::string_view kMeetingName = "trial";
 
@@ -87,7 +88,8 @@ Card own_card(const Options& options, const GroupEndpoint& endpoint) {
   const std::string name = own == address ? address : fmt::format("{} ({})", own, address);
   return {options.launch.rank.value_or(-1),
           other_own_place(options.launch).value_or(-1),
-          {status::printable(name), address, with_port(listed, endpoint.address().port), default_congestion_control(), chosen_interfaces({}, Address()).size() > 1},
+          {status::printable(name), address, with_port(listed, endpoint.address().port), default_congestion_control(),
+           chosen_interfaces({}, Address()).size() > 1},
           terms_of(options)};
 }
 

@@ -7,10 +7,10 @@
 namespace taketurns::trial {
 
 struct Host {
-  std::string name;     ///< It is safe to print.
-  std::string address;  ///< Where its jobs play: a name or a number, with no port.
-  std::string member;   ///< Where it meets the others, with the port.
-  std::string tcp;      ///< Its default congestion control.
+  std::string name;             ///< It is safe to print.
+  std::string address;          ///< Where its jobs play: a name or a number, with no port.
+  std::string member;           ///< Where it meets the others, with the port.
+  std::string tcp;              ///< Its default congestion control.
   bool has_spare_nics = false;  ///< TAKETURNS_INTERFACE lists several.
 };
 

@@ -53,7 +53,8 @@ void choose_connections(Team& team, TcpLinks& tcp, const Path& path, Contender& 
   const int64_t draws = std::clamp<int64_t>(kTimeForDraws / time_of_draw, 1, kMaxDraws);
   Bytes size = kFirstProbe;
   for (int draw = 0; draw < draws; ++draw) {
-    for (Contender& each : choices) each.rate = each.rate + rate_of(Stage(team, tcp, each, 1), path, size) * (1.0 / draws);
+    for (Contender& each : choices)
+      each.rate = each.rate + rate_of(Stage(team, tcp, each, 1), path, size) * (1.0 / draws);
   }
   const Rate enough = std::ranges::max(choices, {}, &Contender::rate).rate * kNearlyAsFast;
   contender = *std::ranges::find_if(choices, [&](const Contender& each) { return each.rate >= enough; });

@@ -64,7 +64,8 @@ Plan make_plan(const Terms& terms, const Path& path, const std::vector<Contender
     overrun += plan.compute + (plan.jobs + 1) * burst_of(each) + kRoundTripsOfATurn * path.round_trip;
   const auto turn_with = [&](int rounds) { return (terms.duration / rounds - overrun) / std::ssize(contenders); };
   const Duration iteration = plan.compute + burst;
-  if (plan.rounds == 0 && turn_with(4) >= kIterationsForFourRounds * (plan.compute + burst_of(slowest))) plan.rounds = 4;
+  if (plan.rounds == 0 && turn_with(4) >= kIterationsForFourRounds * (plan.compute + burst_of(slowest)))
+    plan.rounds = 4;
   if (plan.rounds == 0) plan.rounds = turn_with(3) >= kIterationsForThreeRounds * iteration ? 3 : 2;
   const Duration turn = turn_with(plan.rounds);
   if (const Duration least = kLeastIterations * iteration; turn < least) {

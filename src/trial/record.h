@@ -39,9 +39,9 @@ struct Usage {
 };
 
 inline constexpr std::pair<const char*, double Usage::*> kTimesOfUsage[] = {
-    {"elapsed", &Usage::elapsed},   {"user", &Usage::user}, {"system", &Usage::system},
-    {"checking", &Usage::checking}, {"busy", &Usage::busy}, {"interrupts", &Usage::interrupts},
-    {"stolen", &Usage::stolen}, {"paused", &Usage::paused}};
+    {"elapsed", &Usage::elapsed},   {"user", &Usage::user},    {"system", &Usage::system},
+    {"checking", &Usage::checking}, {"busy", &Usage::busy},    {"interrupts", &Usage::interrupts},
+    {"stolen", &Usage::stolen},     {"paused", &Usage::paused}};
 
 struct Run {
   /// Each job ends with its first burst that begins after this.

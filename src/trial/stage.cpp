@@ -128,8 +128,9 @@ Run Stage::play(const Load& load) {
   team_.barrier();
   const Usage before = read_usage();
   const Time start = std::chrono::steady_clock::now();
-  const Duration paused = run_jobs([&](size_t job, const std::stop_token& stop) { jobs[job].play(*transports_[job], start, stop); },
-           2 * (load.length + load.compute) + 3 * team_.options().silence);
+  const Duration paused =
+      run_jobs([&](size_t job, const std::stop_token& stop) { jobs[job].play(*transports_[job], start, stop); },
+               2 * (load.length + load.compute) + 3 * team_.options().silence);
   Usage usage = usage_since(before);
   usage.paused = to_seconds(paused);
 

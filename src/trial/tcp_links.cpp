@@ -64,12 +64,13 @@ TcpLinks::TcpLinks(Team& team)
   next_ = Address::resolve(with_port(team.hosts()[next].address, ports[next].front()));
   // The groups' own TCP connections need ports of the range too.
   const PortRange& range = team.options().job.settings.ports;
-  room_ = std::ranges::min(team.gather<int>({range.first == 0 ? UINT16_MAX : (range.last - range.first + 1) / 2})).front();
+  room_ =
+      std::ranges::min(team.gather<int>({range.first == 0 ? UINT16_MAX : (range.last - range.first + 1) / 2})).front();
 }
 
 void TcpLinks::treat_alike(const Descriptor& socket, const Address& peer) const {
-  if (const std::string nic = nic_to_name(peer, local_); !nic.empty() &&
-      setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, nic.data(), nic.size()) != 0) {
+  if (const std::string nic = nic_to_name(peer, local_);
+      !nic.empty() && setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, nic.data(), nic.size()) != 0) {
     throw errno_error(fmt::format("cannot tie TCP to {}, which needs Linux 5.7 or root", nic));
   }
   const int traffic_class = team_.options().job.settings.dscp << 2;
@@ -133,8 +134,8 @@ std::vector<TcpLink> TcpLinks::connect(int count, const std::string& congestion)
     // The host that dials knows more about a failure, so it speaks first.
     const Duration waited = std::chrono::steady_clock::now() - began;
     if (greeted < count && waited > patience) {
-      throw Error(ErrorCode::deadline, fmt::format("TCP to {} had no answer for {}, so {}",
-                                                   to_string(next_), to_string(patience), suspects()));
+      throw Error(ErrorCode::deadline, fmt::format("TCP to {} had no answer for {}, so {}", to_string(next_),
+                                                   to_string(patience), suspects()));
     }
     if (waited > 2 * patience) throw Error(ErrorCode::deadline, "no TCP connection came from the previous host");
     while (greeted < count && greet(links[greeted].to_next, first_token + greeted)) ++greeted;

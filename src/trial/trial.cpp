@@ -26,8 +26,8 @@ std::vector<Contender> contenders_of(const Team& team) {
   return all;
 }
 
-// All rounds have one order. Then no drift, and no single slow spell, can put all of one contender's rounds behind all of
-// another's.
+// All rounds have one order. Then no drift, and no single slow spell, can put all of one contender's rounds behind all
+// of another's.
 void play_rounds(Team& team, TcpLinks& tcp, Record& record) {
   const Plan& plan = record.plan;
   const size_t count = record.contenders.size();

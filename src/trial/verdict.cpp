@@ -154,7 +154,8 @@ Verdict judge(const Record& record, const Scores& scores) {
   }
   const size_t sound_rounds = all.front().rounds.size() - scores.spoiled.size();
   verdict.outcome = compare(all.front(), all[verdict.rival], sound_rounds);
-  verdict.sentence = describe(verdict.outcome, all.front(), all[verdict.rival], record.contenders[verdict.rival].name, sound_rounds);
+  verdict.sentence =
+      describe(verdict.outcome, all.front(), all[verdict.rival], record.contenders[verdict.rival].name, sound_rounds);
   for (const auto& [round, cause] : scores.spoiled)
     verdict.notes.push_back(fmt::format("Round {} does not count, since {}.", round + 1, cause));
   if (record.has_spare_nics)

@@ -111,14 +111,21 @@ def count_packets(host, *conditions):
 
 @pytest.mark.parametrize(
     ("listed", "interfaces", "used"),
-    [("10.9.0.[1-2]", "b", "b"), ("10.9.0.[11-12]", "", "b"), ("10.9.0.[1-2]", "a,b", "a"), ("10.9.0.[11-12]", "a,b", "b")],
+    [
+        ("10.9.0.[1-2]", "two", "two"),
+        ("10.9.0.[11-12]", "", "two"),
+        ("10.9.0.[1-2]", "one,two", "one"),
+        ("10.9.0.[11-12]", "one,two", "two"),
+    ],
 )
 def test_both_contenders_play_on_the_same_one_of_two_nics(world, listed, interfaces, used):
     switch, *hosts = (world.host() for _ in range(3))
     switch.run("ip link add switch up type bridge")
     for n, host in enumerate(hosts, 1):
-        host.run("sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.arp_announce=2 net.ipv4.conf.all.rp_filter=2")
-        for nic, number in (("a", n), ("b", 10 + n)):
+        host.run(
+            "sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.arp_announce=2 net.ipv4.conf.all.rp_filter=2"
+        )
+        for nic, number in (("one", n), ("two", 10 + n)):
             switch.run(f"ip link add {nic}{n} up master switch type veth peer name {nic} netns {host.pid}")
             host.run(f"""ip address add 10.9.0.{number}/24 dev {nic}; ip link set {nic} up
                          tc qdisc add dev {nic} root tbf rate 100mbit burst 20k limit 200k""")

@@ -163,6 +163,58 @@ TEST(Nics, EachOfTwoBadHostsIsNamed) {
   EXPECT_EQ(verdict(lossy), "lossy_nic: rank 1 on h1lossy_nic: rank 4 on h4");
 }
 
+/// A ring of eight, in which these ranks send at a quarter of the others' rate, behind a queue of 2 ms.
+std::vector<Snapshot> ring_with_slow_hops(std::initializer_list<int> senders) {
+  std::vector<Snapshot> files = ModelledJob{.size = 8}.files();
+  for (const int sender : senders) {
+    peer(files[sender]).recent.busy = 4s;
+    peer(files[sender]).recent.queue_there = 4 * 2ms;
+  }
+  return files;
+}
+
+TEST(Nics, ALinkBetweenRacksIsNoNicsFault) {
+  std::vector<Snapshot> files = ring_with_slow_hops({3, 7});
+  for (const int sender : {3, 7}) peer(files[sender]).recent.queue_back = 4 * 2ms;
+  EXPECT_EQ(verdict(files), "");
+}
+
+TEST(Nics, AHostThatIsSlowOneWayIsKnownByTheAcksThatWaitThere) {
+  for (const auto& [witness, named] : {std::pair(2, "rank 3 on h3"), {4, "rank 4 on h4"}}) {
+    std::vector<Snapshot> files = ring_with_slow_hops({3});
+    EXPECT_EQ(verdict(files), "");
+    peer(files[witness]).recent.queue_back = 2ms;
+    EXPECT_EQ(verdict(files), std::string("slow_nic: ") + named);
+  }
+}
+
+TEST(Nics, TheWayToAnotherSiteIsNoNicsFault) {
+  std::vector<Snapshot> near = ring_with_slow_hops({6, 7});
+  for (const int sender : {6, 7}) peer(near[sender]).recent.lost_without_queue = Bytes(1'000'000);
+  std::vector<Snapshot> stated = near, far = near;
+  for (int rank = 0; rank < 8; ++rank) {
+    stated[rank].endpoints[0].site = rank == 7 ? 1 : 2;
+    peer(far[rank]).round_trip = rank < 6 ? 100us : 20ms;
+  }
+  EXPECT_EQ(verdict(near), "lossy_nic: rank 7 on h7slow_nic: rank 7 on h7");
+  EXPECT_EQ(verdict(stated), "");
+  EXPECT_EQ(verdict(far), "");
+  for (const int sender : {1, 2}) peer(stated[sender]).recent.busy = 2s;
+  EXPECT_EQ(verdict(stated), "slow_nic: rank 2 on h2");
+}
+
+TEST(Nics, ANeighbourThatWritesNoFilesIsNoNicsFault) {
+  std::vector<Snapshot> contested = ring_with_slow_hops({2, 3}), passing = contested;
+  peer(contested[3]).recent.contested = 3s;
+  EXPECT_EQ(verdict(contested), "");
+  for (int second = 20; second > 0; --second) {
+    const Time start = kSampled - second * 1s;
+    passing[3].endpoints[0].sending.push_back(
+        {start, start + 100ms, 100ms, Bytes(second % 5 == 0 ? 10'000'000 : 1'000'000)});
+  }
+  EXPECT_EQ(verdict(passing), "");
+}
+
 TEST(Nics, SomeLossElsewhereDoesNotHideALossyHost) {
   std::vector<Snapshot> files = ModelledJob{.size = 6}.files();
   for (const int sender : {0, 1}) peer(files[sender]).recent.lost_without_queue = Bytes(1'000'000);

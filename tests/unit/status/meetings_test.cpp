@@ -180,6 +180,110 @@ TEST(Traffic, IsJudgedOnlyWhereTheRivalsFilesReach) {
   EXPECT_NEAR(read(files).sharing.traffic.at(0).lost_part, 0.3, 0.03);
 }
 
+/// Adds a span every 10 ms at which `rate_at`, given the time within each second, is not zero.
+void add_spans(Snapshot& file, const std::function<double(Duration)>& rate_at, unsigned link, Duration computing = 0s) {
+  constexpr Duration kSpan = 10ms;
+  std::mt19937 random(link);
+  for (Time at = kSampled - kPlayed; at < kSampled; at += kSpan) {
+    const Duration queue = link == 0 ? 0us : std::chrono::microseconds(random() % 3000);
+    const Duration age = at.time_since_epoch() % 1s;
+    if (rate_at(age) == 0) continue;
+    file.endpoints[0].sending.push_back(
+        {at, at + kSpan, kSpan, Bytes(1) * (rate_at(age) * to_seconds(kSpan)), queue, age < computing ? kSpan : 0s});
+  }
+}
+
+/// A ring sends 4 MB from each rank in 600 ms of each second. Alone it would take 200 ms on its link of 20 MB/s, of
+/// which its rival takes two thirds. `crossing` ranks use that link, each way, and the others only pass their data on.
+std::vector<Snapshot> ring_and_rival(int size, int crossing, Duration computing = 0s) {
+  std::vector<Snapshot> files = ModelledJob{.name = "a", .size = size, .history = 0s}.files();
+  for (int rank = 0; rank < size; ++rank) {
+    add_spans(
+        files[rank], [&](Duration age) { return age < 600ms ? 20e6 / 3 / crossing : 0; }, rank < 2 * crossing,
+        computing);
+    files[rank].endpoints[0].bursts = 100;
+    files[rank].endpoints[0].collectives = 1000;
+    if (rank < 2 * crossing) continue;
+    for (Segment& span : files[rank].endpoints[0].sending) span.busy /= 8;
+  }
+  for (Snapshot& file : ModelledJob{.name = "b", .size = 2, .history = 0s}.files()) {
+    add_spans(
+        file, [](Duration age) { return age < 600ms   ? 40e6 / 3
+                                        : age < 800ms ? 20e6
+                                                      : 0; }, 1);
+    files.push_back(file);
+  }
+  return files;
+}
+
+TEST(Traffic, AWideRingLosesWhatItsSlowestHopsLose) {
+  for (const auto& [size, crossing] : {std::pair(2, 1), {12, 1}, {64, 1}, {12, 2}}) {
+    std::vector<Snapshot> files = ring_and_rival(size, crossing);
+    const Report report = read(files);
+    const Traffic& ring = report.sharing.traffic.at(0);
+    EXPECT_TRUE(ring.meets_others && ring.knows_loss) << size;
+    EXPECT_NEAR(ring.lately_lost_part, 0.4, 0.02) << size;
+    EXPECT_NEAR(ring.sending_part, 0.6, 0.02) << size;
+    EXPECT_NEAR(ring.burst_bytes, 4e6 * size / crossing, 1e5 * size) << size;
+  }
+}
+
+// Alone, it would wait for its last call, which takes 20 ms, or else for what its computing has not hidden.
+TEST(Traffic, ComputingHidesOnlyTheDelayThatItOutlasts) {
+  for (const auto& [computing, lost] : {std::pair(100ms, 0.4), {180ms, 0.4}, {400ms, 0.18}, {580ms, 0.0}}) {
+    std::vector<Snapshot> files = ring_and_rival(2, 1, computing);
+    const Traffic job = read(files).sharing.traffic.at(0);
+    EXPECT_TRUE(job.knows_loss);
+    EXPECT_NEAR(job.lately_lost_part, lost, 0.02) << computing.count();
+  }
+}
+
+TEST(Traffic, ItsLossIsARangeIfAnotherRankMaySetThePaceAlone) {
+  std::vector<Snapshot> files = ring_and_rival(12, 1);
+  for (Segment& span : files[7].endpoints[0].sending) span.busy *= 6;
+  const Report report = read(files);
+  EXPECT_FALSE(report.sharing.traffic.at(0).knows_loss);
+  EXPECT_THAT(to_text(report, {}), testing::ContainsRegex("loses 1[23]% to 4[23]% of its time"));
+}
+
+/// A job sends 200 KB in 40 ms of every 250. A transfer, whose spans last 100 ms, takes the rest of 10 MB/s.
+std::vector<Snapshot> job_and_transfer(bool shares_the_link) {
+  std::vector<Snapshot> files = ModelledJob{.name = "a", .size = 4, .history = 0s}.files();
+  for (Snapshot& file : files)
+    add_spans(
+        file, [](Duration age) { return age % 250ms < 40ms ? 5e6 : 0; }, 0);
+  for (const int rank : {0, 1}) files[rank].endpoints[0].peers[0].recent.busy *= 2;
+  for (const int rank : {1, 2, 3}) {
+    for (Segment& span : files[rank].endpoints[0].sending) span.busy /= 4;
+  }
+  Snapshot& transfer = files.emplace_back(ModelledJob{.name = "b", .size = 1, .history = 0s}.files()[0]);
+  std::mt19937 random(1);
+  for (Time at = kSampled - kPlayed; at < kSampled; at += 100ms) {
+    Bytes sent(1'000'000 - random() % 20'000);
+    for (Time part = at; shares_the_link && part < at + 100ms; part += 10ms)
+      sent -= Bytes(part.time_since_epoch() % 250ms < 40ms ? 50'000 : 0);
+    transfer.endpoints[0].sending.push_back({at, at + 100ms, 100ms, sent});
+  }
+  return files;
+}
+
+TEST(Meetings, ATransferMeetsAJobWhoseBurstsAreShorterThanItsSpans) {
+  std::vector<Snapshot> files = job_and_transfer(true);
+  const Traffic job = read(files).sharing.traffic.at(0);
+  EXPECT_TRUE(job.meets_others);
+  EXPECT_LE(job.lately_lost_range.least, 0.08);
+  EXPECT_GE(job.lately_lost_range.most, 0.08);
+  files = job_and_transfer(false);
+  EXPECT_FALSE(read(files).sharing.traffic.at(0).meets_others);
+}
+
+TEST(Meetings, NoNicIsBlamedWhileAnotherJobMayBeTheCause) {
+  std::vector<Snapshot> files = job_and_transfer(false);
+  EXPECT_EQ(verdict(files), "");
+  files.pop_back();
+  EXPECT_EQ(verdict(files), "slow_nic: rank 1 on h1");
+}
+
 TEST(Traffic, ItsScenarioHasTheDelayTheNoiseAndBothDirections) {
   std::vector<Snapshot> files = in_step(1, 1);
   const std::string text = to_scenario(read(files));
