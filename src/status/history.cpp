@@ -31,6 +31,14 @@ double period_of(const std::vector<Pause>& pauses) {
   return pauses.size() < 2 ? 0 : (pauses.back().end - pauses.front().end) / static_cast<double>(pauses.size() - 1);
 }
 
+// It goes by the steps from one time to the next, since a lasting change is no jitter.
+double jitter_of(const std::vector<double>& times) {
+  constexpr double kDeviationsOfMedianStep = 0.954;
+  std::vector<double> steps(times.size() - 1);
+  for (size_t index = 0; index < steps.size(); ++index) steps[index] = std::abs(times[index + 1] - times[index]);
+  return median(steps) / kDeviationsOfMedianStep;
+}
+
 double slow_part_of(const Job& job, const std::vector<const Rank*>& ranks) {
   std::map<const Rank*, double> longest;
   for (const Rank* rank : ranks) longest[rank] = 0;
@@ -60,7 +68,6 @@ double calls_in_a_burst_of(const Rank& rank) {
 }  // namespace
 
 History::History(const Job& job) {
-  constexpr double kDeviationsBetweenQuartiles = 1.349;
   const Rank& busiest = *std::ranges::max_element(job.ranks, {}, rate_of);
   const double top_rate = rate_of(busiest);
   if (top_rate == 0 || busiest.sending.back().end < -kMaxAge) return;
@@ -97,7 +104,7 @@ History::History(const Job& job) {
   }
   is_periodic = cuts.size() > 1 && end - cuts.back() < kStaleAfter + 3 * period_of(pauses);
   if (is_periodic) {
-    jitter = (quantile(computing, 0.75) - quantile(computing, 0.25)) / kDeviationsBetweenQuartiles;
+    jitter = jitter_of(computing);
     // The pause that is under way ends a burst too.
     if (const double cut = *all.end() + median(computing) / 2; cut < known_until) cuts.push_back(cut);
     return;

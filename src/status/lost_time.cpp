@@ -10,21 +10,23 @@ constexpr size_t kMinBursts = 3;
 constexpr int kMomentsOfABurst = 32;
 // A burst takes so many round trips more than its bytes need: one to be answered, and some to open or to close a call.
 constexpr double kTripsOfABurst = 1.5;
+// The last of a few ranks is about this many standard deviations late.
+constexpr double kWaitInJitters = 1.5;
 // The middle of a range that is no wider stands for it. Either end may be off by the second part of the time.
 constexpr double kNarrowRange = 0.06;
 constexpr double kErrorOfRange = 0.025;
 
 /// What a byte of the rival's counts for in the job's rate, if all the slowest flows of both share the link.
 double weight_of(const Traffic& rival, const Traffic& job) {
-  return rival.history.pace_setters * rival.history.slow_part / (job.history.pace_setters * job.history.slow_part);
+  return rival.history.pace_setters * rival.history.slow_part / job.history.pace_setters;
 }
 
-/// The same if the link has as many flows of one as of the other. Where all of a wide job's ranks are equally busy, the
-/// files do not show how many of them cross the link, so that may be so too.
+/// The same if the job's faster flows keep step with those. Also, where all of a wide job's ranks are equally busy, the
+/// files do not show how many of them cross the link. It may then have as many flows of one job as of the other.
 double other_weight_of(const Traffic& rival, const Traffic& job) {
   const auto is_counted = [](const History& each) { return each.has_waiting_senders || each.pace_setters <= 2; };
-  if (is_counted(rival.history) && is_counted(job.history)) return weight_of(rival, job);
-  return rival.history.slow_part / job.history.slow_part;
+  const bool are_counted = is_counted(rival.history) && is_counted(job.history);
+  return (are_counted ? weight_of(rival, job) : rival.history.slow_part) / job.history.slow_part;
 }
 
 /// A burst's rate is the mean of its moments', but the median is not held down by a host's stall.
@@ -82,6 +84,8 @@ Range joint_rate(const std::vector<Traffic>& all, const Traffic& job, std::vecto
 Range delay_of(const Sent& burst, const History& job, const Range& rate, double trips) {
   const double shortest = trips + burst.bytes / rate.most;
   double longest = trips + burst.bytes / rate.least;
+  // Even alone, its flows stand still until the last rank has made its call.
+  if (job.senders > 1) longest += kWaitInJitters * job.jitter;
   // Alone, a rank that now waits for the slowest might be the slowest itself.
   if (job.is_periodic) longest = std::max(longest, job.runner_up * burst.busy);
   if (burst.overlapped <= 0) return {burst.busy - longest, burst.busy - shortest};
