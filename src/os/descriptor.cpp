@@ -1,7 +1,9 @@
 #include "os/descriptor.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <unordered_set>
@@ -58,6 +60,14 @@ Descriptor Descriptor::open_private_file(const std::function<int()>& open) {
     opened.make_private();
     return opened;
   }
+}
+
+// Linux always returns the lowest free descriptor, so its number shows how many are in use.
+bool Descriptor::is_spare() const {
+  constexpr rlim_t kReserved = 256;
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) != 0 ||
+         static_cast<rlim_t>(number_) < limit.rlim_cur - std::min(limit.rlim_cur / 2, kReserved);
 }
 
 void Descriptor::make_private() {

@@ -55,6 +55,9 @@ class Descriptor {
 
   int get() const { return is_private_ && !home_.is_current() ? -1 : number_; }
   explicit operator bool() const { return get() >= 0; }
+  /// Whether one that has just been opened leaves the program 256 descriptors, or half of a lower limit. What the
+  /// library can do without is kept only then.
+  bool is_spare() const;
 
  private:
   void make_private();

@@ -16,8 +16,8 @@ namespace {
 constexpr Duration kAddressMemory = std::chrono::seconds(1);
 // An endpoint that never sleeps looks this often for links that have opened or closed.
 constexpr Duration kSocketInterval = std::chrono::milliseconds(1);
-// Without a limit, a host's memory for links would grow with the square of its ranks.
-constexpr int kMaxLinksMade = 64;
+// Without a limit, a host's memory for links would grow with the square of its ranks. It holds each way.
+constexpr int kMaxLinks = 64;
 
 bool is_ipv4_loopback(const Address& address) { return address.is_ipv4() && address.host[12] == 127; }
 
@@ -96,6 +96,13 @@ bool UnixLocalPeers::is_bound_to(const Address& peer, const Key& key) {
   return found;
 }
 
+// A link that is refused ends with its socket, and its initiator goes on over UDP.
+void UnixLocalPeers::check_room(const UnixSocket& socket, RingLink::Side side) const {
+  if (std::ranges::count(links_, side, &RingLink::side) >= kMaxLinks)
+    throw Error(ErrorCode::system, fmt::format("an endpoint has links to at most {} neighbours", kMaxLinks));
+  if (!socket.is_spare()) throw Error(ErrorCode::system, "the process has few descriptors left");
+}
+
 // An endpoint connects to itself only to test this host's firewall, so that flow must stay on UDP.
 std::unique_ptr<LocalLink> UnixLocalPeers::connect(const Address& peer, const Key& key) {
   std::unique_ptr<LocalLink> link;
@@ -106,9 +113,7 @@ std::unique_ptr<LocalLink> UnixLocalPeers::connect(const Address& peer, const Ke
       if (on_refusal_ && !known_.empty() && known_.contains(name_for(peer, key))) on_refusal_(peer);
       return;
     }
-    if (std::ranges::count(links_, RingLink::Side::initiator, &RingLink::side) >= kMaxLinksMade) {
-      throw Error(ErrorCode::system, fmt::format("an endpoint makes links to at most {} neighbours", kMaxLinksMade));
-    }
+    check_room(*socket, RingLink::Side::initiator);
     const UnixSocket::Introduction introduction{is_wildcard(bound_) ? peer.with_port(bound_.port) : bound_,
                                                 LinkMemory::create()};
     LinkMemory::Mapping memory = LinkMemory::map(introduction.memory);
@@ -161,11 +166,12 @@ void UnixLocalPeers::accept_sockets() {
 
 void UnixLocalPeers::read_introduction(std::unique_ptr<UnixSocket> socket) {
   if (const std::optional<UnixSocket::Introduction> introduction = socket->read_introduction()) {
+    check_room(*socket, RingLink::Side::responder);
     LinkMemory::Mapping memory = LinkMemory::map(introduction->memory);
     socket->drain();  // The peer may have hung up already, and that edge will not come again.
     accepted_.push_back(std::make_unique<RingLink>(std::move(socket), std::move(memory), RingLink::Side::responder,
                                                    introduction->initiator, links_));
-  } else if (!socket->has_hung_up()) {
+  } else if (!socket->has_hung_up() && socket->is_spare()) {
     unintroduced_.push_back(std::move(socket));
   }
 }

@@ -42,6 +42,7 @@ class UnixLocalPeers final : public LocalPeers {
   /// Null if no local peer listens at `peer`.
   std::unique_ptr<UnixSocket> reach(const Address& peer, const Key& key);
   bool is_self(const Address& peer);
+  void check_room(const UnixSocket& socket, RingLink::Side side) const;
   void on_readable(UnixSocket& socket);
   void accept_sockets();
   void read_introduction(std::unique_ptr<UnixSocket> socket);

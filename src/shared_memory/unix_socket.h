@@ -35,6 +35,7 @@ class UnixSocket {
   /// Returns false if nothing listens under the name.
   bool connect(std::string_view name);
   bool peer_is_same_user() const;
+  bool is_spare() const { return socket_.is_spare(); }
   /// Adds a listening or connected socket to the group's epoll.
   void watch();
 

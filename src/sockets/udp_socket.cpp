@@ -6,7 +6,6 @@
 #include <linux/sockios.h>
 #include <netinet/udp.h>
 #include <sys/ioctl.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <climits>
@@ -22,20 +21,11 @@ constexpr double kBacklogPart = 0.25;
 constexpr Duration kBacklogTime = std::chrono::milliseconds(20);
 // An interface that is created anew has another index, and leaves an idle outlet behind.
 constexpr size_t kMaxOutlets = 4 * kMaxNics;
-// Optional sockets leave the application this many descriptors, or half of a lower limit.
-constexpr rlim_t kReservedDescriptors = 256;
 
 // Nobody sends to these reserved multicast groups, so a socket that is bound to one takes no packet from its port's
 // owner. Linux never uses such an address as a source.
 Address unused_group(bool is_ipv4, uint16_t port) {
   return is_ipv4 ? Address::ipv4(INADDR_UNSPEC_GROUP, port) : Address{{0xff, 0x0e}, port};
-}
-
-// Linux always returns the lowest free descriptor, so its number shows how many are in use.
-bool is_spare(int descriptor) {
-  rlimit limit{};
-  return getrlimit(RLIMIT_NOFILE, &limit) != 0 ||
-         static_cast<rlim_t>(descriptor) < limit.rlim_cur - std::min(limit.rlim_cur / 2, kReservedDescriptors);
 }
 
 int buffer_size(const Descriptor& socket, int option) {
@@ -61,7 +51,7 @@ UdpSocket::UdpSocket(const Address& listen, Options options) : options_(std::mov
     socket_ = open_socket(AF_INET, options_.is_private);
   }
   if (!socket_ && errno != EMFILE) throw errno_error("cannot open a UDP socket");
-  if (!socket_ || (options_.is_optional && !is_spare(socket_.get())))
+  if (!socket_ || (options_.is_optional && !socket_.is_spare()))
     throw Error(ErrorCode::system, "too many open files for another UDP socket, so raise `ulimit -n`");
 
   const int buffer = static_cast<int>(std::min<int64_t>(options_.buffer.count(), INT_MAX / 2));

@@ -1,5 +1,6 @@
 // Streams between endpoints in one process.
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <atomic>
 #include <thread>
@@ -203,6 +204,36 @@ TEST_F(LocalStreams, UseUdpBeyondTheLimitOnLinks) {
   const Statistics statistics = from.statistics();
   EXPECT_EQ(std::ranges::count(statistics.flows, FlowTransport::shared_memory, &FlowStatistics::transport), 64);
   EXPECT_THAT(statistics.warnings, testing::Contains(testing::HasSubstr("at most 64 neighbours")));
+}
+
+TEST_F(LocalStreams, UseUdpBeyondTheLimitOnAcceptedLinks) {
+  Endpoint hub(options());
+  std::vector<Endpoint> local_peers;
+  std::vector<Sender> senders;
+  int links = 0;
+  for (int count = 0; count < 66; ++count) {
+    Endpoint& from = local_peers.emplace_back(options());
+    const std::string name = std::to_string(count);
+    senders.push_back(from.open_sender(hub.address(), name));
+    senders.back().send(to_vector(name), kPatient);
+    EXPECT_EQ(to_vector(hub.open_receiver(name).receive(kPatient).payload.bytes), to_vector(name));
+    links += from.statistics().flows.at(0).transport == FlowTransport::shared_memory ? 1 : 0;
+  }
+  EXPECT_EQ(links, 64);
+}
+
+TEST_F(LocalStreams, LeaveTheProgramItsLastDescriptors) {
+  Endpoint from(options());
+  Endpoint to(options());
+  rlimit before{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &before), 0);
+  const rlimit limit{1024, before.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  std::vector<Descriptor> held;
+  while (held.empty() || held.back().get() < 800) held.emplace_back(checked(dup(STDERR_FILENO), "cannot duplicate"));
+  EXPECT_EQ(send_one(from, to, to.address()), FlowTransport::udp);
+  EXPECT_THAT(from.statistics().warnings, testing::Contains(testing::HasSubstr("few descriptors left")));
+  setrlimit(RLIMIT_NOFILE, &before);
 }
 
 TEST_F(LocalStreams, FailAtBothEndsIfEitherRingIsOverwritten) {
