@@ -51,15 +51,16 @@ void CallOrder::insert(Entries::iterator before, Entry entry) {
   if (inserted->call) held_.emplace(inserted->id, &inserted->call->completion);
 }
 
-// A call can fail the group, which brings stop() here again.
-void CallOrder::submit_ready() {
-  while (!entries_.empty() && (stopped_ || entries_.front().call)) {
-    Entry entry = std::move(entries_.front());
-    by_id_.erase(entry.id);
-    if (entry.call) held_.extract(entry.id);
-    entries_.pop_front();
-    if (entry.call) submit_(std::move(entry.call->plan), std::move(entry.call->completion));
-  }
+void CallOrder::submit_ready() { backlog_.repeat(std::bind_front(&CallOrder::submit_next, this)); }
+
+bool CallOrder::submit_next() {
+  if (entries_.empty() || !(stopped_ || entries_.front().call)) return false;
+  Entry entry = std::move(entries_.front());
+  by_id_.erase(entry.id);
+  if (entry.call) held_.extract(entry.id);
+  entries_.pop_front();
+  if (entry.call) submit_(std::move(entry.call->plan), std::move(entry.call->completion));
+  return true;
 }
 
 }  // namespace taketurns::collective

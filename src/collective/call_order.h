@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 
+#include "collective/backlog.h"
 #include "collective/completion.h"
 #include "plan/plan.h"
 
@@ -21,7 +22,8 @@ class CallOrder {
   static constexpr Id kEnd = 0;
 
   /// `submit` is given the calls in their order.
-  explicit CallOrder(std::function<void(Plan, Completion)> submit) : submit_(std::move(submit)) {}
+  CallOrder(Backlog& backlog, std::function<void(Plan, Completion)> submit)
+      : backlog_(backlog), submit_(std::move(submit)) {}
 
   /// Puts a call behind all that `place` has received so far.
   void add(Id place, Plan plan, Completion completion);
@@ -55,9 +57,11 @@ class CallOrder {
   Entries::iterator find(Id id);
   void insert(Entries::iterator before, Entry entry);
   void submit_ready();
+  bool submit_next();
 
+  Backlog& backlog_;
   std::function<void(Plan, Completion)> submit_;
-  Entries entries_;  // The first is a place.
+  Entries entries_;  // The first is a place, unless the backlog has yet to submit it.
   std::map<Id, Entries::iterator> by_id_;
   std::multimap<Id, const Completion*> held_;
   bool stopped_ = false;

@@ -20,6 +20,7 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
       rank_(options.rank),
       callbacks_(std::move(callbacks)),
       meter_(environment.transport, options),
+      backlog_(environment.transport, std::bind_front(&Communicator::on_backlog_change, this)),
       membership_(environment, options, charter,
                   {.on_failure = [this](const Error& error) { stop(error); },
                    .on_departure = [this](int rank, uint64_t collectives) { on_departure(rank, collectives); },
@@ -39,13 +40,13 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
                          scheduler_.resume();
                        },
                    .on_vanished = std::bind_front(&CallMeter::on_vanished, &meter_)}),
-      point_to_point_(membership_, options.timeout_after_death,
+      point_to_point_(membership_, backlog_, options.timeout_after_death,
                       [this] {
                         continue_ending_calls();
                         continue_closing();
                       }),
-      scheduler_(environment, membership_, [this] { on_scheduler_change(); }),
-      order_(std::bind_front(&Scheduler::submit, &scheduler_)),
+      scheduler_(environment, membership_, backlog_, [this] { on_scheduler_change(); }),
+      order_(backlog_, std::bind_front(&Scheduler::submit, &scheduler_)),
       succession_(environment, membership_, options, charter,
                   {.own_progress = [this] { return progress(); },
                    .on_progress = std::bind_front(&Communicator::on_progress_elsewhere, this),
@@ -68,9 +69,14 @@ void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place)
 void Communicator::give_up_place(CallOrder::Id place) {
   held_since_.reset();
   order_.give_up(place);
+  on_backlog_change();
+}
+
+void Communicator::on_backlog_change() {
   continue_ending_calls();
   succession_.on_change();
   check_held_calls();
+  report_closed();
 }
 
 void Communicator::send(Input data, int destination, int tag, ElementType type, Completion completion) {
@@ -185,11 +191,12 @@ void Communicator::continue_ending_calls() {
   succession_.on_change();
   if (awaiting_idle_.empty()) return;  // A change of this group tells the limit by itself.
   if (!stopped_) membership_.limit_calls(scheduler_.submitted());
-  if (!stopped_ && !(scheduler_.is_empty() && point_to_point_.is_empty())) return;
+  if (!backlog_.is_empty() || (!stopped_ && !(scheduler_.is_empty() && point_to_point_.is_empty()))) return;
   for (const Completion& completion : std::exchange(awaiting_idle_, {})) completion.finish(std::nullopt, -1);
 }
 
 std::optional<Progress> Communicator::progress() const {
+  if (!backlog_.is_empty()) return std::nullopt;
   if (stopped_) {
     const uint64_t held = std::min(held_at_stop_, mismatched_collective(*stopped_).value_or(UINT64_MAX));
     return Progress{held, std::min(held, scheduler_.passed())};
@@ -285,9 +292,8 @@ void Communicator::stop(const Error& error) {
 }
 
 void Communicator::close(std::function<void()> on_closed) {
-  if (phase_ == Phase::closed) return environment_.post(std::move(on_closed));
   on_closed_ = std::move(on_closed);
-  if (phase_ != Phase::open) return;
+  if (phase_ != Phase::open) return report_closed();
   phase_ = Phase::draining;
   closing_since_ = environment_.transport.awake();
   succession_.withdraw(closed_error());
@@ -322,7 +328,12 @@ void Communicator::finish_closing() {
   phase_ = Phase::closed;
   point_to_point_.close();
   membership_.close();
-  if (on_closed_) environment_.post(std::move(on_closed_));
+  report_closed();
+}
+
+void Communicator::report_closed() {
+  if (phase_ == Phase::closed && backlog_.is_empty() && on_closed_)
+    environment_.post(std::exchange(on_closed_, nullptr));
 }
 
 }  // namespace taketurns::collective

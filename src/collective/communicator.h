@@ -81,6 +81,7 @@ class Communicator {
   void on_death(int rank, const Error& error);
   void on_grace_period();
   void on_scheduler_change();
+  void on_backlog_change();
   std::optional<Progress> progress() const;
   void on_progress_elsewhere(const Progress& progress);
   void continue_ending_calls();
@@ -90,11 +91,13 @@ class Communicator {
   void continue_closing();
   void leave(const Error& error);
   void finish_closing();
+  void report_closed();
 
   Environment& environment_;
   int rank_;
   Callbacks callbacks_;
   CallMeter meter_;
+  Backlog backlog_;
   Membership membership_;
   PointToPoint point_to_point_;
   Scheduler scheduler_;

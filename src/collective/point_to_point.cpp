@@ -14,6 +14,8 @@ namespace {
 
 /// A rendezvous is cut into pieces that are well within a stream's limit on one message.
 constexpr size_t kMaxPieceBytes = 64 << 20;
+/// Asking for so few bytes would take more urgent ones than sending them.
+constexpr size_t kMaxTinyBytes = 128;
 /// See Channels::remind(). It is long, since a spare receive may stay posted for ever.
 constexpr Duration kReceiveReminder = std::chrono::milliseconds(800);
 
@@ -28,12 +30,14 @@ void for_each_piece(Buffer buffer, size_t piece, Action action) {
 
 }  // namespace
 
-PointToPoint::PointToPoint(Membership& membership, Duration timeout_after_death, std::function<void()> on_change)
+PointToPoint::PointToPoint(Membership& membership, Backlog& backlog, Duration timeout_after_death,
+                           std::function<void()> on_change)
     : timeout_after_death_(timeout_after_death),
       transport_(membership.roster().transport),
       rank_(membership.roster().rank),
       size_(static_cast<int>(membership.roster().members.size())),
       membership_(membership),
+      backlog_(backlog),
       on_change_(std::move(on_change)),
       control_(
           membership.roster(),
@@ -77,14 +81,33 @@ void PointToPoint::signal(int peer, Kind kind, uint64_t number) {
   control_.send(peer, encode_message(Header{.kind = kind, .number = number}));
 }
 
+// Data that comes with its request bypasses congestion control, so a stream of small messages must not. None passes one
+// that has been held back, since a program may wait only for its last.
+bool PointToPoint::must_hold_back(const Send& send) {
+  Peer& peer = peers_[send.peer];
+  for (; !peer.urgent.empty() && control_.is_done_with(send.peer, peer.urgent.front().first); peer.urgent.pop_front())
+    peer.urgent_bytes -= peer.urgent.front().second;
+  if (peer.held_back > 0) return !send.data.empty();
+  return send.data.size() > kMaxTinyBytes && peer.urgent_bytes + send.data.size() > kMaxEagerBytes &&
+         !membership_.roster().directory.shares_memory_with(send.peer);
+}
+
 // A send is announced at once, to keep its order, so one that is staged cannot bring its data along.
 void PointToPoint::announce(uint64_t number, Send& send) {
   const bool is_staged = !send.loads.empty();
   const Header request{Kind::request_to_send, send.tag, number, send.data.size(), send.type, is_staged ? 1U : 0U};
   open(send.peer);
-  control_.send(send.peer,
-                encode_message(request, send.data.size() <= kMaxEagerBytes && !is_staged ? send.data : Input()));
+  Peer& peer = peers_[send.peer];
+  const bool is_small = send.data.size() <= kMaxEagerBytes && !is_staged;
+  send.is_held_back = is_small && must_hold_back(send);
+  peer.held_back += send.is_held_back ? 1 : 0;
+  const Input data = is_small && !send.is_held_back ? send.data : Input();
+  control_.send(send.peer, encode_message(request, data));
   send.requests_sent = control_.messages_sent(send.peer);
+  if (data.size() > kMaxTinyBytes) {
+    peer.urgent.emplace_back(send.requests_sent, data.size());
+    peer.urgent_bytes += data.size();
+  }
   ask_if_ended(send.peer);
 }
 
@@ -194,7 +217,8 @@ void PointToPoint::read_control(int peer) {
 // The receiver posts buffers in the order in which it clears sends, and the sender queues data in that same order, so
 // the data needs no header.
 void PointToPoint::on_clear_to_send(const Header& header, Send& send) {
-  if (!membership_.roster().directory.shares_memory_with(send.peer)) transport_.suggest_burst(Bytes(send.data.size()));
+  if (!send.is_held_back && !membership_.roster().directory.shares_memory_with(send.peer))
+    transport_.suggest_burst(Bytes(send.data.size()));
   send.piece = piece_size(header.is_staged != 0 || !send.loads.empty());
   peers_[send.peer].cleared_sends.push_back(header.number);
   send_cleared(send.peer);
@@ -307,13 +331,14 @@ void PointToPoint::on_receipt(int peer, uint64_t number) {
 }
 
 void PointToPoint::finish_send_if_done(Sends::iterator send) {
-  if (send->second.has_receipt && send->second.messages_sent == 0) finish_send(send, std::nullopt);
+  if (send->second.has_receipt && send->second.messages_sent == 0) take_send(send).finish(std::nullopt, rank_);
 }
 
-void PointToPoint::finish_send(Sends::iterator send, const std::optional<Error>& error) {
+Completion PointToPoint::take_send(Sends::iterator send) {
   ++activity_;
-  send->second.completion.finish(error, error ? -1 : rank_);
-  sends_.erase(send);
+  if (const auto peer = peers_.find(send->second.peer); peer != peers_.end() && send->second.is_held_back)
+    --peer->second.held_back;
+  return std::move(sends_.extract(send).mapped().completion);
 }
 
 void PointToPoint::release_received_sends() {
@@ -342,14 +367,15 @@ void PointToPoint::close() { control_.close_all(); }
 // The control streams stay open until close(), so that receipts which are on their way still arrive.
 void PointToPoint::stop(const Error& error) {
   rendezvous_.close_all();
-  unmatched_.clear();
-  posted_ = announced_ = {};
-  tickets_by_id_.clear();
   for (const auto& [rank, peer] : std::exchange(peers_, {})) {
     for (const Receipt& receipt : peer.receipts) receipt.completion.finish(std::nullopt, rank);
   }
-  for (const auto& [key, send] : std::exchange(sends_, {})) send.completion.finish(error, -1);
-  for (const auto& [ticket, receive] : std::exchange(receives_, {})) receive.completion.finish(error, -1);
+  const auto fail = [error = std::optional(error)](const auto& entry) { entry.second.completion.finish(error, -1); };
+  backlog_.drain(std::exchange(sends_, {}), fail);
+  backlog_.drain(std::exchange(receives_, {}), fail);
+  backlog_.discard(std::exchange(unmatched_, {}));
+  backlog_.discard(std::exchange(tickets_by_id_, {}));
+  for (TagIndex* index : {&posted_, &announced_}) backlog_.discard(index->release());
 }
 
 }  // namespace taketurns::collective

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "collective/backlog.h"
 #include "collective/completion.h"
 #include "collective/deadlock_search.h"
 #include "collective/last_calls.h"
@@ -14,15 +15,15 @@
 namespace taketurns::collective {
 
 /// A sender announces each message with a request to send, which the receiver matches against its posted receives, so
-/// tags can be taken in any order. A small message follows its request's header. A larger one is a rendezvous: it is
-/// sent when the receiver has posted its buffer, and goes straight into that. Nothing is sent or taken before the join
-/// has succeeded.
+/// tags can be taken in any order. A small message follows its request's header, unless others are under way. Any other
+/// is a rendezvous: it is sent when the receiver has posted its buffer, and goes straight into that. Nothing is sent or
+/// taken before the join has succeeded.
 ///
 /// An operation whose peer has gone ends with an error, but does not fail the group, since nobody may be waiting for
 /// it.
 class PointToPoint {
  public:
-  PointToPoint(Membership& membership, Duration timeout_after_death, std::function<void()> on_change);
+  PointToPoint(Membership& membership, Backlog& backlog, Duration timeout_after_death, std::function<void()> on_change);
 
   void send(Input data, int destination, int tag, ElementType type, Completion completion);
   void receive(Output data, int source, int tag, ElementType type, Completion completion);
@@ -94,6 +95,7 @@ class PointToPoint {
     std::vector<uint64_t> loads;  // If it is staged: Staging::load() for each piece.
     size_t piece = 0;             // Once it has been cleared.
     size_t queued = 0;            // Bytes of a rendezvous.
+    bool is_held_back = false;    // It is small, but waits for its receive as a large one does.
     bool has_receipt = false;
     uint64_t requests_sent = 0;  // The control stream's count after its request.
     uint64_t messages_sent = 0;  // The rendezvous stream's count after its data, which is in use until acknowledged.
@@ -134,6 +136,10 @@ class PointToPoint {
     std::deque<uint64_t> cleared_sends;             // The first lacks some of its data.
     std::deque<uint64_t> rendezvous_sends;
     std::deque<Receipt> receipts;
+    /// The requests with data that may be under way. Each has the control stream's count after it, and its size.
+    std::deque<std::pair<uint64_t, size_t>> urgent;
+    size_t urgent_bytes = 0;
+    size_t held_back = 0;
     bool has_spoken = false;  // Since the last round of reminders.
   };
 
@@ -141,6 +147,7 @@ class PointToPoint {
   void guarded(Action action);
   Pending pending(int peer, int tag, ElementType type, Completion completion);
   void signal(int peer, Kind kind, uint64_t number = 0);
+  bool must_hold_back(const Send& send);
   void announce(uint64_t number, Send& send);
   void open(int peer);
   void listen_to(int source);
@@ -157,7 +164,7 @@ class PointToPoint {
   void finish_receives(int peer);
   void on_receipt(int peer, uint64_t number);
   void finish_send_if_done(Sends::iterator send);
-  void finish_send(Sends::iterator send, const std::optional<Error>& error);
+  Completion take_send(Sends::iterator send);
   void remind_peers();
   void check_deadlines();
   /// Such as "send to rank 3 with tag 0".
@@ -169,6 +176,7 @@ class PointToPoint {
   std::optional<Error> obstacle_to_receive(int source);
   void end_receives_from(int source);
   void end_receives_from(int source, const Error& error);
+  void fail_receives(std::deque<Ticket> tickets, const Error& error);
   void ask_awaited_peers();
   void ask_if_ended(int peer);
   void refuse(const Request& request);
@@ -185,6 +193,7 @@ class PointToPoint {
   int rank_;
   int size_;
   Membership& membership_;
+  Backlog& backlog_;
   std::function<void()> on_change_;
   Channels control_;
   Channels rendezvous_;

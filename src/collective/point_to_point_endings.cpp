@@ -23,14 +23,19 @@ void PointToPoint::on_departure(int rank) {
     for (Channels* channels : {&control_, &rendezvous_}) channels->close(rank);
     finish_receives(rank);
     advance_rendezvous(rank);
-    for (const auto* matched : {&peers_[rank].rendezvous_receives, &peers_[rank].early_receives}) {
-      for (const Receives::iterator receive : *matched)
-        take_receive(receive).finish(absence(rank, "receive from").value(), -1);
+    std::deque<Ticket> matched;
+    for (const auto* queue : {&peers_[rank].rendezvous_receives, &peers_[rank].early_receives}) {
+      for (const Receives::iterator receive : *queue) matched.push_back(receive->first);
     }
     peers_.erase(rank);
     for (const Ticket request : announced_.all_of(rank)) take_unmatched(request);
-    for (auto send = sends_.lower_bound({rank, 0}); send != sends_.end() && send->second.peer == rank;)
-      finish_send(send++, absence(rank, "send to").value());
+    if (!matched.empty()) fail_receives(std::move(matched), absence(rank, "receive from").value());
+    backlog_.repeat([this, rank, error = absence(rank, "send to")] {
+      const auto send = sends_.lower_bound({rank, 0});
+      if (send == sends_.end() || send->second.peer != rank) return false;
+      take_send(send).finish(error.value(), -1);
+      return true;
+    });
     for (const int source : {rank, Group::kAnySource}) end_receives_from(source);
     ask_if_ended(Group::kAnySource);
     deadlock_search_.on_departure();
@@ -44,7 +49,15 @@ void PointToPoint::end_receives_from(int source) {
 }
 
 void PointToPoint::end_receives_from(int source, const Error& error) {
-  for (const Ticket ticket : posted_.all_of(source)) take_receive(receives_.find(ticket)).finish(error, -1);
+  fail_receives(posted_.take_all_of(source), error);
+}
+
+// One may be withdrawn before its turn.
+void PointToPoint::fail_receives(std::deque<Ticket> tickets, const Error& error) {
+  backlog_.drain(std::move(tickets), [this, error = std::optional(error)](Ticket ticket) {
+    if (const auto receive = receives_.find(ticket); receive != receives_.end())
+      take_receive(receive).finish(error, -1);
+  });
 }
 
 std::optional<Error> PointToPoint::absence(int peer, std::string_view verb) const {
@@ -126,7 +139,7 @@ void PointToPoint::on_signal(int peer, const Header& header) {
       return last_calls_.on_confirmed(peer);
     case Kind::refusal:
       if (const auto send = sends_.find({peer, header.number}); send != sends_.end())
-        finish_send(send, last_calls_.doom(peer, "send to it"));
+        take_send(send).finish(last_calls_.doom(peer, "send to it"), -1);
       return;
     case Kind::question:
       deadlock_search_.on_question(peer);

@@ -51,11 +51,13 @@ void Scheduler::for_each_channels(Action action) {
   }
 }
 
-Scheduler::Scheduler(Environment& environment, Membership& membership, std::function<void()> on_change)
+Scheduler::Scheduler(Environment& environment, Membership& membership, Backlog& backlog,
+                     std::function<void()> on_change)
     : environment_(environment),
       transport_(environment.transport),
       rank_(membership.roster().rank),
       membership_(membership),
+      backlog_(backlog),
       on_change_(std::move(on_change)),
       survey_(environment, membership),
       eager_(membership,
@@ -76,7 +78,9 @@ Scheduler::Scheduler(Environment& environment, Membership& membership, std::func
 }
 
 void Scheduler::submit(Plan plan, Completion completion) {
-  if (failure_) return completion.finish(failure_, -1);
+  if (failure_)
+    return backlog_.repeat(
+        [this, completion = std::move(completion)] { return completion.finish(failure_, -1), false; });
   assert((submitted_ == 0) == (plan.call.kind == CallKind::join));
   queued_.push_back({submitted_++, std::move(plan), std::move(completion)});
   guarded([this] { advance(); });
@@ -389,10 +393,10 @@ void Scheduler::stop(const Error& error) {
   eager_.channels().close_all();
   for (const auto& runner : runners_) runner->stop();
   active_.splice(active_.end(), queued_);
-  for (const Collective& collective : std::exchange(active_, {})) {
+  backlog_.drain(std::exchange(active_, {}), [this](const Collective& collective) {
     const bool is_whole = collective.state == Collective::State::closing && collective.sequence < finished_elsewhere_;
     collective.completion.finish(is_whole ? std::nullopt : failure_, -1);
-  }
+  });
 }
 
 }  // namespace taketurns::collective

@@ -4,6 +4,7 @@
 #include <bitset>
 #include <list>
 
+#include "collective/backlog.h"
 #include "collective/bulk_runner.h"
 #include "collective/completion.h"
 #include "collective/eager_exchange.h"
@@ -28,7 +29,7 @@ namespace taketurns::collective {
 class Scheduler {
  public:
   /// `on_change` is called after collectives may have finished. Failures go to `membership`.
-  Scheduler(Environment& environment, Membership& membership, std::function<void()> on_change);
+  Scheduler(Environment& environment, Membership& membership, Backlog& backlog, std::function<void()> on_change);
 
   /// The first must be the join, which runs alone.
   void submit(Plan plan, Completion completion);
@@ -126,6 +127,7 @@ class Scheduler {
   Core& transport_;
   int rank_;
   Membership& membership_;
+  Backlog& backlog_;
   std::function<void()> on_change_;
   Survey survey_;
   std::optional<Layout> layout_;  // Once the group has joined.

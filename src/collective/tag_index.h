@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <climits>
 #include <cstdint>
+#include <deque>
 #include <set>
+#include <utility>
 
 namespace taketurns::collective {
 
@@ -26,12 +29,22 @@ class TagIndex {
     return entry != entries_.end() && entry->peer == peer;
   }
 
-  std::set<Ticket> all_of(int peer) const {
-    std::set<Ticket> tickets;
+  std::deque<Ticket> all_of(int peer) const {
+    std::deque<Ticket> tickets;
     for (auto entry = entries_.lower_bound({peer, INT_MIN, 0}); entry != entries_.end() && entry->peer == peer; ++entry)
-      tickets.insert(entry->ticket);
+      tickets.push_back(entry->ticket);
+    std::ranges::sort(tickets);
     return tickets;
   }
+
+  std::deque<Ticket> take_all_of(int peer) {
+    std::deque<Ticket> tickets = all_of(peer);
+    entries_.erase(entries_.lower_bound({peer, INT_MIN, 0}), entries_.upper_bound({peer, INT_MAX, kNone}));
+    return tickets;
+  }
+
+  /// Empties it, and leaves the freeing of its memory to the caller.
+  auto release() { return std::exchange(entries_, {}); }
 
  private:
   struct Entry {
