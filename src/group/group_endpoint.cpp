@@ -98,7 +98,8 @@ GroupEndpoint::State::State(const GroupEndpointOptions& options)
   environment_.dealer = &dealer_;
   shards_.fail_together();
   environment_.lobby.set_archive(collective::archive_for(options.key));
-  reactor_.use(Access::read, [&](Access&) {
+  reactor_.use(Access::read, [&](Access& access) {
+    if (Meter* const meter = access.transport().meter()) meter->set_site(environment_.site_id);
     reactor_.on_refusal([this](const Address& peer) { record_refusal(peer); });
     reactor_.on_exception([this](const std::function<void()>& serve) { fail(serve); });
   });
