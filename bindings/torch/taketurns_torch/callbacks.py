@@ -19,7 +19,7 @@ from torch._C._distributed_c10d import Work
 
 from . import ddp_hooks, extension, races
 from .races import current_sequence
-from .turns import Sequence, Turn, finish, is_in_a_turn, waiting_for_the_group
+from .turns import Sequence, Turn, finish, is_in_a_turn, stream_of_this_turn, waiting_for_the_group
 
 _MAX_NAME = 20  # So that a collective's label has room for the rest.
 _add_done_callback = torch._C.Future.add_done_callback
@@ -42,6 +42,10 @@ class _Origin:
             self.needs_only_collectives and not self.turns and all(map(ddp_hooks.has_awaited, self.works))
         )
         return has_awaited_works or self.seen_done_by == threading.get_ident()
+
+    @property
+    def devices(self) -> list[str]:
+        return [device for device in dict.fromkeys(source.device for source in self.sources) if device]
 
     def may_need(self, turn: Turn) -> bool:
         """Any callback may be the one to complete a program's own future."""
@@ -69,12 +73,6 @@ def _origin_of(future: Any) -> _Origin | None:
 
 def _seen_done(origin: _Origin) -> _Origin:
     return dataclasses.replace(origin, seen_done_by=threading.get_ident())
-
-
-def _note_demand(origin: _Origin | None) -> None:
-    """During a signal handler, a future completes only if something needs it."""
-    if origin and origin.sources:
-        extension.load().note_demand(origin.sources)
 
 
 def _noting_completion(original: Callable[..., Any]) -> Callable[..., Any]:
@@ -128,15 +126,25 @@ def _await_end(future: Any) -> None:
         future.wait()
 
 
-def _on_stream(stream: torch.Stream, callback: Callable[[Any], Any], future: Any) -> Any:
-    """PyTorch has made one of its own streams current, which the derived future's waits will follow."""
-    stream.wait_stream(outer := torch.accelerator.current_stream(stream.device))
-    torch.accelerator.set_stream(stream)
+def _with_kernels(origin: _Origin, stream: torch.Stream | None, callback: Callable[[Any], Any], future: Any) -> Any:
+    """Runs it on a hook's stream, if that is given, and returns once its kernels have run.
+
+    So its results are in place for every stream, whichever thread waits for it, and by whatever means.
+    """
+    if stream:
+        outer = torch.accelerator.current_stream(stream.device)  # It follows the future, which may be the program's.
+        if outer != stream:
+            stream.wait_stream(outer)
+        torch.accelerator.set_stream(stream)
     try:
         return callback(future)
     finally:
-        outer.wait_stream(stream)
-        torch.accelerator.set_stream(outer)
+        try:
+            for device in {*origin.devices, *([str(stream.device)] if stream else ())}:
+                extension.load().await_kernels(device, origin.sources)
+        finally:
+            if stream:
+                torch.accelerator.set_stream(outer)
 
 
 def _relay_in_turn(sequence: Sequence, future: Any, origin: _Origin, relay: Any) -> _Origin:
@@ -172,7 +180,9 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
         name, sources = _name_of(callback), origin.sources if origin else ()
         attachment, in_hook = extension.load().Callback(name, sources), races.attach(name, bool(sources))
         function = functools.partial(in_hook.run, callback) if in_hook else callback
-        _note_demand(origin)
+        stream = in_hook.stream if in_hook else stream_of_this_turn()
+        if origin and (stream or origin.devices):
+            function = functools.partial(_with_kernels, origin, stream, function)
         known = future if origin else None  # The callback gets this very object, since its origin goes with it.
         exits: list[BaseException] = []
 
@@ -185,14 +195,12 @@ def _announcing_callback(original: Callable[..., Any]) -> Callable[..., Any]:
                 raise
 
         sequence = current_sequence()
+        if sequence and sequence.stream and not in_hook:  # Its device has another backend, whose futures know it.
+            sequence = None
         if origin and sequence and (origin.is_known_to_be_done() or (ddp_hooks.is_after_a_barrier() and _done(future))):
             derived, origin = original(future, run), _seen_done(origin)
         elif origin and sequence:
-            if (stream := sequence.stream) and not origin.needs_only_collectives:  # It may run outside the turns.
-                relay = torch.futures.Future(devices=[stream.device])
-                derived = original(relay, extension.for_pytorch(functools.partial(_on_stream, stream, run)))
-            else:
-                derived = original(relay := torch.futures.Future(), run)
+            derived = original(relay := torch.futures.Future(devices=origin.devices), run)
             origin = _relay_in_turn(sequence, future, origin, relay)
             if ddp_hooks.must_precede_the_next_hook(callback):
                 sequence.finish()
@@ -229,8 +237,8 @@ def _noting_a_glance(original: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(original)
     def done(future: Any) -> bool:
         is_done, origin = bool(original(future)), _origin_of(future)
-        if not is_done:
-            _note_demand(origin)
+        if not is_done and origin and origin.sources:  # During a handler, it may complete only if it is asked for.
+            extension.load().note_demand(origin.sources)
         if origin and current_sequence():
             if origin.turns and (is_done or ddp_hooks.is_a_wait(future)):
                 finish(origin.turns.__contains__)

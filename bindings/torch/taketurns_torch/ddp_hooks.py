@@ -21,8 +21,8 @@ from typing import Any
 
 import torch
 
-from . import extension, held_signals, named_groups, races, turns, wrappers
-from .lookup import native_group
+from . import NAME, extension, held_signals, races, turns, wrappers
+from .lookup import backends_of, native_group
 from .races import current_sequence
 from .turns import Sequence
 
@@ -35,7 +35,6 @@ class _ThreadState(threading.local):
         self.awaited_works: collections.deque[weakref.ref[Any]] = collections.deque(maxlen=64)
         self.polls: collections.Counter[int] = collections.Counter()  # In the running hook, by the id of what it asks.
         self.is_after_a_barrier = False  # In the running hook.
-        self.nested_passes = 0
 
 
 _this_thread = _ThreadState()
@@ -64,10 +63,12 @@ def is_a_wait(polled: Any) -> bool:
     return is_waiting
 
 
-def _is_compressing_by_powersgd(state: Any) -> bool:
+def _is_compressing_by_powersgd(state: Any, device: torch.device) -> bool:
     from torch.distributed.algorithms.ddp_comm_hooks.powerSGD_hook import PowerSGDState
 
-    is_ours = isinstance(state, PowerSGDState) and native_group(state.process_group) is not None
+    if not isinstance(state, PowerSGDState) or native_group(state.process_group) is None:
+        return False
+    is_ours = device.type == "cpu" or backends_of(state.process_group).get(device.type, NAME) == NAME
     return bool(is_ours and state.iter >= state.start_powerSGD_iter)
 
 
@@ -82,7 +83,7 @@ def _put_off(sequence: Sequence, hook: Callable[[], Any], group: Any) -> Any:
     """Runs the hook in a turn. The future that it returns may be completed in a later one."""
 
     def run(_: Any) -> None:
-        turns.stop((group or torch.distributed.group.WORLD).group_name)
+        turns.stop((group or torch.distributed.group.WORLD).group_name, has_limit=False)  # Nothing can be awaiting it.
         thread_state.run(hook).add_done_callback(ended.set_result)
 
     def pass_failure_on(done: Any) -> None:
@@ -100,7 +101,7 @@ def _put_off(sequence: Sequence, hook: Callable[[], Any], group: Any) -> Any:
 
 
 def _run_hook(model: races.Model, comm_hook: _Hook, state: Any, bucket: Any) -> Any:
-    if _is_compressing_by_powersgd(state):
+    if _is_compressing_by_powersgd(state, bucket.buffer().device):
         # One bucket's callbacks may clear the memory that the hook has prepared for the next, so the hook waits too.
         return _put_off(model.sequence, lambda: comm_hook(state, bucket), state.process_group)
     _this_thread.polls.clear()
@@ -116,19 +117,14 @@ def watching_the_hook(original: Callable[..., None]) -> Callable[..., None]:
 
         def hook(state: Any, bucket: Any) -> Any:
             device = bucket.buffer().device
-            if is_on_a_device := device.type != "cpu":
-                if not named_groups.is_ours_for(model.sequence.group_name(), device):
-                    return comm_hook(state, bucket)
-                model.sequence.stream = torch.accelerator.current_stream(device)
-            # A device's passes run on a thread of its own, which sees only the nested ones begin.
-            is_outermost = _this_thread.nested_passes == (0 if is_on_a_device else 1)
+            model.sequence.stream = None if device.type == "cpu" else torch.accelerator.current_stream(device)
             future = _run_hook(model, comm_hook, state, bucket)
             if model.sequence.turns and (left := _after_shadowing.get()) is not None:
                 left += [model.end_pass, future.wait]
                 (future := torch.futures.Future()).set_result(bucket.buffer())
             elif torch._C._current_autograd_node() is None:
                 model.end_pass()  # A static graph's first buckets come after the pass, and none may be the last.
-            elif bucket.is_last() or is_outermost:  # DDP may skip the last bucket.
+            elif bucket.is_last() or not extension.load().is_in_nested_pass():  # DDP may skip the last bucket.
                 end_pass = extension.for_pytorch(model.end_pass)
                 torch.autograd.Variable._execution_engine.queue_callback(end_pass)  # Before DDP's final wait.
             return future
@@ -196,16 +192,14 @@ def _holding_handlers(original: Callable[..., Any]) -> Callable[..., Any]:
 
     @functools.wraps(original)
     def run_backward(*arguments: Any, **options: Any) -> Any:
-        last_outer_turn = turns.next_number() if _this_thread.nested_passes else 0  # An outer pass may catch the error.
+        is_nested = torch._C._current_graph_task_id() >= 0
+        last_outer_turn = turns.next_number() if is_nested else 0  # An outer pass may catch the error.
         with held_signals.hold():
             try:
-                _this_thread.nested_passes += 1
                 return original(*arguments, **options)
             except BaseException:
                 turns.cancel_after(last_outer_turn)
                 raise
-            finally:
-                _this_thread.nested_passes -= 1
 
     return run_backward
 

@@ -11,7 +11,7 @@ from typing import Any
 
 from torch.distributed import distributed_c10d as c10d
 
-from . import extension
+from . import extension, held_signals
 from .lookup import native_group
 
 _COLLECTIVES = ("all_gather", "all_reduce", "all_to_all", "barrier", "broadcast", "gather", "reduce", "scatter")
@@ -41,18 +41,27 @@ def wrap_in_place(name: str, wrap: Callable[[Any], Callable[..., Any]]) -> None:
             return
 
 
+def _by_name(names: list[str], arguments: tuple[Any, ...], options: dict[str, Any]) -> dict[str, Any]:
+    return dict(zip(names, arguments, strict=False)) | options
+
+
+def _ours(given: dict[str, Any]) -> Any:
+    group = given.get("group")
+    return native_group(group) if group is None or isinstance(group, c10d.ProcessGroup) else None
+
+
 def _noting_failure(function: Callable[..., Any]) -> Callable[..., Any]:
     calls_so_far = extension.load().calls_of_this_thread
-    position = list(inspect.signature(function).parameters).index("group")
+    names = list(inspect.signature(function).parameters)
 
     def call(*arguments: Any, **options: Any) -> Any:
         before = calls_so_far()
         try:
+            if held_signals.is_put_off() and not (given := _by_name(names, arguments, options)).get("async_op"):
+                held_signals.run_before_a_blocking_call(_ours(given))
             return function(*arguments, **options)
         except BaseException:
-            group = arguments[position] if len(arguments) > position else options.get("group")
-            is_group = group is None or isinstance(group, c10d.ProcessGroup)
-            if calls_so_far() == before and is_group and (ours := native_group(group)) is not None:
+            if calls_so_far() == before and (ours := _ours(_by_name(names, arguments, options))) is not None:
                 ours.note_call_that_never_began()
             raise
 

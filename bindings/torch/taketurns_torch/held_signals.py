@@ -1,7 +1,8 @@
 """Keeps the program's signal handlers from running in the middle of a call, and from seeing a call's tensors change.
 
-Python runs a handler between any two instructions, so each is wrapped in a function that asks the backend first.
-Ctrl-C with Python's default handler is never held.
+Python runs a handler between any two instructions, so each is wrapped in a function that asks the backend first. While
+a collective is pending, the program stands still. The late rank may need it to go on, so after a while it does, and the
+handlers are put off until that call ends. Ctrl-C with Python's default handler is never held.
 """
 
 from __future__ import annotations
@@ -15,6 +16,7 @@ import dis
 import functools
 import inspect
 import itertools
+import logging
 import os
 import signal
 import sys
@@ -28,6 +30,9 @@ from typing import Any
 from . import extension, interrupts
 
 _STEP = 0.05  # Seconds between two looks for a second Ctrl-C, or for a handler's end.
+_PATIENCE = 5.0  # Seconds for which the program stands still at first.
+_PART_OF_A_TIMEOUT = 1 / 3  # It never does so for longer, since other ranks may be waiting for it.
+_REMINDERS = (signal.SIGURG, signal.SIGWINCH)  # These end no process if a program removes their handler.
 _ROOM_FOR_SIGACTION = 512
 
 
@@ -39,6 +44,11 @@ class _Held:
     holds: int = 0
     thread: int | None = threading.main_thread().ident  # The one that holds them.
     first_ctrl_c: float = 0.0
+    for_loops: dict[int, Callable[[], Any]] = dataclasses.field(default_factory=dict)  # Each gives one to its loop.
+    is_put_off: bool = False
+    stands: int = 0  # How often the program has stood still in vain since a handler last ran.
+    next_stand: float = 0.0  # It may do so again from this time on,
+    calls_stood_for: int = 0  # and once the calls up to this number have ended.
 
 
 _held = _Held()
@@ -80,25 +90,83 @@ def hold() -> Iterator[None]:
 
 
 def _release() -> None:
-    """The program stands still meanwhile, so that the handlers keep their place among its calls."""
-    if not _held.handlers or _held.holds:
-        return
-    tensors = None
+    if _held.handlers and not _held.holds:
+        _try(_run_handlers)
+
+
+def run_in_loop(loop: Any, number: int, handler: Callable[[], Any]) -> None:
+    _held.for_loops[number] = functools.partial(loop.call_soon_threadsafe, run_in_loop, loop, number, handler)
+    _try(lambda: (_held.for_loops.pop(number, None), handler()))
+
+
+def _try(run: Callable[[], Any]) -> None:
+    """Calls it once no tensor can change, or else puts the handlers off."""
+    tensors, is_ready = extension.load().Hold(_held.stands > 0 and time.monotonic() >= _held.next_stand), False
     try:
         try:
             _held.holds += 1
-            _secure(tensors := extension.load().Hold())
+            is_ready = _stand_still(tensors)
         finally:
             _held.holds -= 1
-            _run_handlers()
+            _held.is_put_off = not is_ready
+            if not is_ready:
+                tensors.put_off(_listen_for_a_reminder())
+        if is_ready:
+            _held.stands = 0
+            run()
     finally:
-        if tensors is not None:
-            tensors.end()
+        tensors.end()
+    if is_ready and (_held.handlers or _held.for_loops):  # They have waited for the same calls.
+        _remind()
 
 
-def _secure(tensors: Any) -> None:
-    while not tensors.is_ready_within(_STEP):
-        pass
+def _stand_still(tensors: Any) -> bool:
+    """That keeps the handlers' place among the program's calls, and lets calls that always overlap run out.
+
+    Each stand may be twice as long as the last, and the program goes on for as long as it has stood.
+    """
+    native, start = extension.load(), time.monotonic()
+    patience = min(_PATIENCE * 2 ** min(_held.stands, 16), native.shortest_timeout() * _PART_OF_A_TIMEOUT)
+    step = 0.0
+    while not tensors.is_ready_within(step):
+        step = _STEP
+        if not (obstacle := tensors.obstacle()):
+            continue
+        if start < _held.next_stand or obstacle <= _held.calls_stood_for:
+            return False
+        if time.monotonic() - start >= patience:
+            if not _held.stands:
+                logging.getLogger(__package__).warning(
+                    "taketurns: a signal handler is put off until this rank's collectives and callbacks have ended"
+                )
+            _held.stands += 1
+            _held.next_stand, _held.calls_stood_for = time.monotonic() + patience, native.last_call()
+            return False
+    return True
+
+
+def _listen_for_a_reminder() -> int:
+    """Returns the signal by which the backend is to wake the main thread."""
+    free = (each for each in _REMINDERS if _signal.getsignal(each) in (signal.SIG_DFL, signal.SIG_IGN, _remind))
+    _signal.signal(number := next(free, signal.SIGRTMAX), _remind)
+    return number
+
+
+def _remind(*_: Any) -> None:
+    while _held.for_loops:
+        with contextlib.suppress(RuntimeError):  # The loop is closed.
+            _held.for_loops.popitem()[1]()
+    _release()
+
+
+def is_put_off() -> bool:
+    return _held.is_put_off
+
+
+def run_before_a_blocking_call(group: Any) -> None:
+    """The call would wait for the group's earlier ones anyway. So the handlers need not lose their place to it."""
+    if group is not None and not _held.holds and threading.current_thread() is threading.main_thread():
+        extension.load().await_collectives(group)
 
 
 def _run_handlers() -> None:
@@ -117,50 +185,44 @@ def _only_watches_workers(handler: Any) -> bool:
     return is_loaders and not any(map(callable, inspect.getclosurevars(handler).nonlocals.values()))
 
 
+def _only_wakes_a_loop(handler: Any) -> bool:
+    """See loop_signals.py for the handler that the loop then runs."""
+    is_the_standard_loops = handler is vars(asyncio.unix_events)["_sighandler_noop"]
+    return is_the_standard_loops or getattr(handler, "__qualname__", "") == "Loop.__sighandler"
+
+
 def _wrapped(handler: Any) -> Any:
-    is_the_programs = callable(handler) and handler is not signal.default_int_handler
-    if not is_the_programs or isinstance(handler, _Wrapper) or _only_watches_workers(handler):
+    if not callable(handler) or handler is signal.default_int_handler or handler is _remind:
+        return handler
+    if isinstance(handler, _Wrapper) or _only_watches_workers(handler) or _only_wakes_a_loop(handler):
         return handler
     return _Wrapper(handler)
 
 
 def _unwrapped(handler: Any) -> Any:
-    return handler.handler if isinstance(handler, _Wrapper) else handler
+    return handler.handler if isinstance(handler, _Wrapper) else _signal.SIG_DFL if handler is _remind else handler
+
+
+def _set_handler(number: int, handler: Any) -> Any:
+    previous = _signal.signal(number, _wrapped(handler))
+    if previous is _remind:  # It must move to another signal, or come back.
+        _remind()
+    return _unwrapped(previous)
 
 
 @functools.cache
 def _wrap_later_handlers() -> None:
     """The module `signal` passes its calls on to `_signal`, so this reaches those who have imported them by name."""
     functions = vars(signal)["_signal"] = SimpleNamespace(**vars(_signal))
-    functions.signal = lambda number, handler: _unwrapped(_signal.signal(number, _wrapped(handler)))
+    functions.signal = _set_handler
     functions.getsignal = lambda number: _unwrapped(_signal.getsignal(number))
     os.register_at_fork(after_in_child=_start_afresh)
-    loop: Any = asyncio.SelectorEventLoop
-    loop._handle_signal = _holding_tensors(loop._handle_signal)
 
 
 def _start_afresh() -> None:
     """Only the thread that has forked lives on, so no other's holds will ever end."""
     holds = _held.holds if _held.thread == threading.get_ident() else 0
     vars(_held).update(vars(_Held(holds=holds, thread=threading.get_ident())))
-
-
-def _holding_tensors(original: Callable[[Any, int], None]) -> Callable[[Any, int], None]:
-    """An event loop runs its handlers long after the signal, when its tasks may have begun further collectives."""
-
-    def handle_signal(loop: Any, number: int) -> None:
-        holds: list[Any] = []
-
-        def begin() -> None:
-            holds.append(extension.load().Hold())
-            _secure(holds[0])
-
-        if number in loop._signal_handlers:
-            loop.call_soon(begin)
-        original(loop, number)
-        loop.call_soon(lambda: holds and holds.pop().end())
-
-    return handle_signal
 
 
 def install() -> None:
@@ -207,7 +269,10 @@ def _signal_that_begins(frame: FrameType) -> int | None:
 
 
 def _hold_tensors_during(frame: FrameType) -> None:
-    """A thread watches the frame, since a tracer would displace a debugger's, or be displaced by it."""
+    """A thread watches the frame, since a tracer would displace a debugger's, or be displaced by it.
+
+    This handler has begun, so it cannot be put off.
+    """
 
     def end_with_the_frame() -> None:
         while True:
@@ -217,9 +282,10 @@ def _hold_tensors_during(frame: FrameType) -> None:
             time.sleep(_STEP)
         tensors.end()
 
-    tensors = extension.load().Hold()
+    tensors = extension.load().Hold(True)
     threading.Thread(target=end_with_the_frame, name="taketurns-hold", daemon=True).start()
-    _secure(tensors)
+    while not tensors.is_ready_within(_STEP):
+        pass
 
 
 def _wrap_present_handlers() -> None:

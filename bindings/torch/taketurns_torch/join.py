@@ -23,6 +23,7 @@ from . import (
     failed_calls,
     held_signals,
     interrupts,
+    loop_signals,
     network,
     objects,
     public_addresses,
@@ -109,6 +110,7 @@ def _load() -> Any:
     exiting.leave_with_this_worker(native)
     interrupts.watch()
     held_signals.install()
+    loop_signals.install()
     callbacks.install()
     objects.install()
     failed_calls.install()

@@ -65,6 +65,8 @@ class Model:
             self._limit_memory()
         with _lock:
             _this_thread.models.add(self)
+        if self.sequence.turns:
+            self.sequence.serve_this_thread()
         outer, _this_thread.hook = _this_thread.hook, self
         try:
             extension.load().call_before_calls(_before_a_call)
@@ -85,6 +87,10 @@ class Model:
         if self.failure:
             raise torch.distributed.DistBackendError(self.failure)
 
+    def is_ours(self) -> bool:
+        name, stream = self.sequence.group_name(), self.sequence.stream
+        return named_groups.is_ours_for(name, stream.device) if stream else named_groups.ours(name) is not None
+
     def has_turns(self) -> bool:
         return any(not turn.is_cancelled for turn in list(self.sequence.turns))
 
@@ -101,6 +107,7 @@ class Attachment:
     overtaken: _Channels  # Those that another side has used since the attachment.
     used: _Channels = dataclasses.field(default_factory=_Channels)
     thread: int | None = None  # The one that runs it.
+    stream: torch.Stream | None = None  # The hook's.
 
     @property
     def function(self) -> str:
@@ -137,10 +144,12 @@ def attach(name: str, follows_ours: bool) -> Attachment | None:
     if parent := _this_thread.callback:
         label, overtaken = f"{parent.label.partition('/')[0]}/{name}", _Channels(parent.overtaken)
         made = Attachment(parent.model, label, parent.number, parent.models, parent.hooks_thread, overtaken)
-    elif (model := _this_thread.hook) and (follows_ours or named_groups.ours(model.sequence.group_name())):
+        made.stream = parent.stream
+    elif (model := _this_thread.hook) and (follows_ours or model.is_ours()):
         model.attachments[name] += 1
         label = f"{name} #{model.attachments[name]} of model {model.number}"
         made = Attachment(model, label, turns.next_number(), _this_thread.models, threading.get_ident(), _Channels())
+        made.stream = model.sequence.stream
     else:
         return None
     with _lock:

@@ -79,8 +79,12 @@ class Sequence:
         weakref.finalize(self, turns.put, None).atexit = False
         return turns
 
-    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = ()) -> Turn:
+    def serve_this_thread(self) -> None:
+        """Its waits may then finish the turns. A model on several devices has a thread for each."""
         _this_thread.sequences.add(self)
+
+    def add(self, action: Callable[[], None], works: tuple[weakref.ref[Any], ...] = ()) -> Turn:
+        self.serve_this_thread()
         self.turns.append(turn := Turn(self, action, works))
         self._last_number = turn.number
         self._queue.put(turn)
@@ -96,8 +100,6 @@ class Sequence:
                 turn.may_communicate.set()
             late = [turn for turn in due if not _await_end(turn, end, self._limit_the_stall)]
             self.turns.extendleft(reversed(late))
-        for stream in {turn.stream for turn in due if turn.stream}:
-            torch.accelerator.current_stream(stream.device).wait_stream(stream)
         return not late
 
     def _limit_the_stall(self, turn: Turn) -> None:
@@ -142,6 +144,10 @@ def is_in_a_turn() -> bool:
     return _this_thread.turn is not None
 
 
+def stream_of_this_turn() -> torch.Stream | None:
+    return turn.stream if (turn := _this_thread.turn) else None
+
+
 @contextlib.contextmanager
 def waiting_for_the_group() -> Iterator[None]:
     """For a wait that has a timeout of its own."""
@@ -162,7 +168,7 @@ def before_a_collective(name: str) -> None:
         _owners[extension.load().group_named(name).name()] = None
 
 
-def stop(group: str, unless: Callable[[], bool] = lambda: False) -> None:
+def stop(group: str, unless: Callable[[], bool] = lambda: False, has_limit: bool = True) -> None:
     """A turn stays here, before a call in that group, until its hook or the end of backward() waits for it."""
     turn, waited = _this_thread.turn, 0.0
     with waiting_for_the_group():
@@ -173,7 +179,7 @@ def stop(group: str, unless: Callable[[], bool] = lambda: False) -> None:
                 return
             if (ours := named_groups.ours(group)) and ours.has_failed():
                 return  # The call raises that error.
-            if (waited := waited + _SLICE) > (timeout := named_groups.timeout_of(group)):
+            if has_limit and (waited := waited + _SLICE) > (timeout := named_groups.timeout_of(group)):
                 raise named_groups.fail(
                     group,
                     f"a callback of a DDP hook has stood before its call for the group's timeout of {timeout:g} s. "

@@ -4,7 +4,7 @@
 # weights summed. CONTROL=1 joins on the main thread.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
-import signal, threading, time, torch, torch.distributed as dist
+import contextlib, signal, threading, time, torch, torch.distributed as dist
 from check import *
 weights = torch.ones(4)
 def save(*_):
@@ -14,7 +14,8 @@ def save(*_):
 signal.signal(signal.SIGTERM, save)
 joining = threading.Thread(target=dist.init_process_group, args=["taketurns"])
 joining.run() if CONTROL else (joining.start(), joining.join())
-if dist.get_rank() == 1: hear("saving")
+if dist.get_rank() == 1:
+    with contextlib.suppress(TimeoutError): hear("saving", 7)
 work = dist.all_reduce(weights, async_op=True)
 if dist.get_rank() == 0: signal.raise_signal(signal.SIGTERM)
 work.wait()

@@ -4,7 +4,7 @@
 # summed, since no thread waits for the sum. CONTROL=1 wakes the main thread now and then.
 . "$(dirname "$0")/../lib/jobs.sh"
 cat >job.py <<'J'
-import os, signal, threading, time, torch, torch.distributed as dist
+import contextlib, os, signal, threading, time, torch, torch.distributed as dist
 from check import *
 weights = torch.ones(4)
 def save(*_):
@@ -15,7 +15,8 @@ def save(*_):
 def train():
     time.sleep(0.5)
     dist.init_process_group("taketurns")
-    if dist.get_rank() == 1: hear("saving")
+    if dist.get_rank() == 1:
+        with contextlib.suppress(TimeoutError): hear("saving", 7)
     work = dist.all_reduce(weights, async_op=True)
     if dist.get_rank() == 0: time.sleep(1), os.kill(os.getpid(), signal.SIGTERM), hear("saved")
     work.wait()

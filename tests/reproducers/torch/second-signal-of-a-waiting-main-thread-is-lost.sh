@@ -8,13 +8,14 @@ from check import *
 def train():
     time.sleep(0.5)
     dist.init_process_group("taketurns")
-    if dist.get_rank() == 1: hear("judged"), os._exit(0)
+    if dist.get_rank() == 1: hear("signalled"), dist.all_reduce(torch.ones(4)), hear("judged"), os._exit(0)
     work = dist.all_reduce(torch.ones(4), async_op=True)
     time.sleep(1)
     signal.pthread_kill(main, signal.SIGUSR1)
     time.sleep(1 if CONTROL else 0.03)
     signal.pthread_kill(main, signal.SIGTERM)
-    time.sleep(5)
+    time.sleep(1), tell("signalled")
+    hear("judged", 30)
 main, seen = threading.get_ident(), []
 signal.signal(signal.SIGUSR1, lambda *_: seen.append("checkpoint"))
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(3))

@@ -1,5 +1,6 @@
-// An accelerator for tests, of the kind PrivateUse1. Its memory faults if the host touches it, its streams run late,
-// and its allocators spoil and reuse what is freed as early as CUDA's may. late_device.py compiles and loads it.
+// An accelerator for tests, of the kind PrivateUse1. Its memory faults if the host touches it. Its streams run only as
+// far as somebody asks after, so whatever no event orders comes in the wrong order. Its allocators spoil and reuse what
+// is freed as early as CUDA's may, and can fail. late_device.py compiles and loads it.
 #include <ATen/EmptyTensor.h>
 #include <ATen/detail/PrivateUse1HooksInterface.h>
 #include <ATen/native/CPUFallback.h>
@@ -34,6 +35,8 @@ constexpr int kPoolSize = 8;  // For each priority. Stream zero is the default.
 constexpr int kStreams = 1 + 2 * kPoolSize;
 constexpr size_t kArenaSize = size_t{8} << 30;
 constexpr int kSpoiled = 0x7b;
+constexpr int kRelaxedCaptureMode = 2;
+constexpr auto kLaziness = std::chrono::seconds(2);  // A step that nobody asks after runs this late.
 
 /// late_device.py mirrors this.
 struct Knobs {
@@ -47,10 +50,21 @@ struct Knobs {
   std::atomic<int64_t> copies_to_device = 0;
   std::atomic<int64_t> pinned_bytes = 0;
   std::atomic<int64_t> device_bytes = 0;
-  std::atomic<int64_t> is_stalled = 0;  // See late_stall().
+  std::atomic<int64_t> is_stalled = 0;                  // See late_stall().
+  std::atomic<int64_t> working_allocations = 1L << 62;  // Further ones fail, on the device or pinned.
+  std::atomic<int64_t> captured_stream = -1;            // While a graph is captured, no thread may ask after a stream.
+  std::atomic<int64_t> spoiled_captures = 0;
 };
 Knobs knobs;
 std::atomic<bool> is_unloaded = false;
+
+thread_local int capture_mode = 0;
+
+void check_for_a_capture() {
+  if (knobs.captured_stream < 0 || capture_mode == kRelaxedCaptureMode) return;
+  ++knobs.spoiled_captures;
+  TORCH_CHECK(false, "late: operation not permitted when stream is capturing");
+}
 
 Clock::duration seconds(double count) {
   return std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(count));
@@ -74,10 +88,15 @@ class Queue {
     const Lock lock(mutex_);
     return added_;
   }
-  bool has_run(uint64_t count) const { return run_ >= count; }
+  bool has_run(uint64_t count) {
+    const Lock lock(mutex_);
+    if (std::exchange(asked_, std::max(asked_, count)) < count) changed_.notify_all();
+    return run_ >= count;
+  }
   void await(uint64_t count) {
+    if (has_run(count)) return;
     Lock lock(mutex_);
-    changed_.wait(lock, [&] { return has_run(count); });
+    changed_.wait(lock, [&] { return run_ >= count; });
   }
   void drain() { await(added()); }
 
@@ -96,6 +115,7 @@ class Queue {
     Clock::time_point end;
     for (Lock lock(mutex_);; changed_.notify_all()) {
       changed_.wait(lock, [&] { return !steps_.empty(); });
+      changed_.wait_until(lock, steps_.front().earliest + kLaziness, [&] { return asked_ > run_; });
       Step step = std::move(steps_.front());
       steps_.pop_front();
       lock.unlock();
@@ -110,7 +130,8 @@ class Queue {
   std::condition_variable changed_;
   std::deque<Step> steps_;
   uint64_t added_ = 0;
-  std::atomic<uint64_t> run_ = 0;
+  uint64_t asked_ = 0;
+  uint64_t run_ = 0;
 };
 
 struct Mark {
@@ -153,9 +174,8 @@ class Allocator final : public c10::Allocator {
   c10::DataPtr allocate(size_t size) override {
     const c10::Device device = IsPinned ? c10::Device(at::kCPU) : c10::Device(kType, current_device);
     if (size == 0) return {nullptr, device};
-    TORCH_CHECK_WITH(OutOfMemoryError,
-                     std::cmp_less_equal(size, (IsPinned ? knobs.pinned_limit : knobs.device_limit).load()),
-                     "late: out of memory");
+    const bool fits = std::cmp_less_equal(size, (IsPinned ? knobs.pinned_limit : knobs.device_limit).load());
+    TORCH_CHECK_WITH(OutOfMemoryError, fits && knobs.working_allocations-- > 0, "late: out of memory");
     Block block{(size + 511) / 512 * 512, IsPinned ? nullptr : &current_queue(current_device), {}};
     const Lock lock(mutex_);
     std::vector<std::byte*>& spare = spare_[{block.size, block.home}];
@@ -240,17 +260,27 @@ struct Guard final : c10::impl::DeviceGuardImplInterface {
   }
   void destroyEvent(void* event, c10::DeviceIndex) const noexcept override { delete static_cast<Mark*>(event); }
   void block(void* event, const c10::Stream& on) const override {
-    if (!queryEvent(event)) queue_of(on).add([mark = *static_cast<Mark*>(event)] { mark.queue->await(mark.count); });
+    if (event != nullptr) queue_of(on).add([mark = *static_cast<Mark*>(event)] { mark.queue->await(mark.count); });
   }
   bool queryEvent(void* event) const override {
+    check_for_a_capture();
     const auto* const mark = static_cast<Mark*>(event);
     return mark == nullptr || mark->queue->has_run(mark->count);
   }
   void synchronizeEvent(void* event) const override {
+    check_for_a_capture();
     if (const auto* const mark = static_cast<Mark*>(event)) mark->queue->await(mark->count);
   }
-  bool queryStream(const c10::Stream& which) const override { return queue_of(which).has_run(queue_of(which).added()); }
-  void synchronizeStream(const c10::Stream& which) const override { queue_of(which).drain(); }
+  bool queryStream(const c10::Stream& which) const override {
+    check_for_a_capture();
+    return queue_of(which).has_run(queue_of(which).added());
+  }
+  void synchronizeStream(const c10::Stream& which) const override {
+    check_for_a_capture();
+    queue_of(which).drain();
+  }
+  // NOLINTNEXTLINE(modernize-use-override): early versions of PyTorch lack it.
+  virtual bool isStreamCapturing(const c10::Stream& which) const { return which.id() == knobs.captured_stream; }
   void synchronizeDevice(c10::DeviceIndex device) const override {
     for (int id = 0; id < kStreams; ++id) queue_of(device, id).drain();
   }
@@ -400,6 +430,12 @@ extern "C" void* late_register() {
     for (c10::DeviceIndex device = 0; device < kDevices; ++device) Guard().synchronizeDevice(device);
   });
   return &knobs;
+}
+
+/// The library has the name of CUDA's driver, so the backend finds this as it would there.
+extern "C" int cuThreadExchangeStreamCaptureMode(int* mode) {  // NOLINT(readability-identifier-naming)
+  std::swap(*mode, capture_mode);
+  return 0;
 }
 
 /// The current stream stands still from here on, until `is_stalled` is cleared.

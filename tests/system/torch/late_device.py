@@ -15,12 +15,13 @@ import torch
 Stream, Event = functools.partial(torch.Stream, "late"), functools.partial(torch.Event, "late")
 _SOURCE = Path(__file__).with_suffix(".cpp")
 _COUNTS = "device_limit pinned_limit allowed_copies working_copies copies_to_host copies_to_device pinned_bytes"
+_COUNTS += " device_bytes is_stalled working_allocations captured_stream spoiled_captures"
 
 
 class Knobs(ctypes.Structure):
     _fields_ = [
         *((name, ctypes.c_double) for name in ("lateness", "seconds_per_byte")),
-        *((name, ctypes.c_int64) for name in (*_COUNTS.split(), "device_bytes", "is_stalled")),
+        *((name, ctypes.c_int64) for name in _COUNTS.split()),
     ]
 
 
@@ -34,6 +35,7 @@ def compiled():
             from torch.utils.cpp_extension import include_paths
 
             flags = ["-std=c++20", "-shared", "-fPIC", *(f"-isystem{folder}" for folder in include_paths())]
+            flags.append("-Wl,-soname,libcuda.so.1")
             needs = [Path(torch.__file__).parent / "lib" / f"lib{name}.so" for name in ("c10", "torch_cpu")]
             subprocess.run([os.environ.get("CXX", "c++"), *flags, _SOURCE, *needs, "-o", f"{library}.new"], check=True)
             os.rename(f"{library}.new", library)
@@ -45,12 +47,17 @@ def _library():
     return ctypes.CDLL(str(compiled()))
 
 
+@functools.cache
+def _knobs():
+    _library().late_register.restype = ctypes.POINTER(Knobs)
+    return _library().late_register().contents
+
+
 def add(index=1):
     """Makes this device the current one, and returns the knobs."""
     torch.utils.rename_privateuse1_backend("late")
     torch._register_device_module("late", sys.modules[__name__])
-    _library().late_register.restype = ctypes.POINTER(Knobs)
-    knobs = _library().late_register().contents
+    knobs = _knobs()
     set_device(index)
     return knobs
 
@@ -107,3 +114,17 @@ def stream(inner):
         yield
     finally:
         torch.accelerator.set_stream(outer)
+
+
+@contextlib.contextmanager
+def capture(inner):
+    """As torch.cuda.graph(), though its kernels run."""
+    synchronize()
+    knobs = _knobs()
+    with stream(inner):
+        knobs.captured_stream = inner.stream_id
+        try:
+            yield
+        finally:
+            knobs.captured_stream = -1
+    assert knobs.spoiled_captures == 0

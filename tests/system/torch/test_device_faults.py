@@ -1,5 +1,7 @@
 """Calls on an accelerator's tensors, when the device, a rank or the program gets in the way of their copies."""
 
+import contextlib
+import itertools
 import os
 import signal
 import time
@@ -8,6 +10,8 @@ from datetime import timedelta
 import late_device
 import pytest
 import ranks
+import test_against_gloo as calls
+import test_devices
 import torch
 import torch.distributed as dist
 from taketurns_torch import elastic
@@ -187,6 +191,138 @@ def test_a_call_without_memory_raises_and_can_be_repeated():
     ranks.run(run_out_of_memory, 2)
 
 
+def fail_each_allocation():
+    """A call that raises OutOfMemoryError can be repeated, and any other failure must fail the group."""
+    knobs, _ = join()
+    for call, dtype, layout in [
+        *((calls.all_reduce, dtype, "strided") for dtype in (torch.int32, torch.int64)),
+        *((call, torch.float32, "strided") for call in calls.COLLECTIVES if call is not calls.pass_round),
+    ]:
+        options = {"op": dist.ReduceOp.AVG} if dtype != torch.float32 else {}
+        expected = call(test_devices.Maker(100, dtype, layout, False), dist.group.WORLD, 0, **options)
+        with failing_allocations(knobs, dist.get_rank() == 0):
+            actual = call(test_devices.Maker(100, dtype, layout, True), dist.group.WORLD, 0, **options)
+        test_devices.assert_same_bits(test_devices.on_cpu(actual), expected, call.__name__)
+    dist.destroy_process_group()
+
+
+class failing_allocations(torch.utils._python_dispatch.TorchDispatchMode):  # noqa: N801
+    """Makes each collective with no allocation that works, then with one, and so on. None works during its wait."""
+
+    def __init__(self, knobs, is_failing):
+        super().__init__()
+        self.knobs, self.is_failing = knobs, is_failing
+
+    def __torch_dispatch__(self, function, types, arguments=(), options=None):
+        if function.namespace != "c10d" or not self.is_failing:
+            return function(*arguments, **(options or {}))
+        for self.knobs.working_allocations in itertools.count():
+            with contextlib.suppress(torch.OutOfMemoryError):
+                result = function(*arguments, **(options or {}))
+                break
+        self.knobs.working_allocations = 0
+        dist.Work.unbox(result[-1] if isinstance(result, tuple) else result).wait()
+        self.knobs.working_allocations = MANY
+        return result
+
+
+def test_a_call_runs_out_of_memory_only_before_it_has_begun():
+    ranks.run(fail_each_allocation, 2)
+
+
+def free_a_tensor_in_doubt(device):
+    """The scatter takes effect among the survivors, while rank 1's copies stand still or its result is in a copy."""
+    knobs, data = join()
+    rank, data = dist.get_rank(), data.to(device)
+    knobs.allowed_copies = 0 if rank == 1 else MANY
+    if rank == 2:
+        data = data.to("late")
+        late_device.stall()
+    blocks = [VALUES[::2].clone()] * 3 if rank == 0 else None
+    work = dist.scatter(data[::2] if device == "cpu" else data[: len(data) // 2], blocks, 0, async_op=True)
+    if rank == 2:
+        time.sleep(3)
+        os.kill(os.getpid(), signal.SIGKILL)
+    wait_until(elastic.native_group().has_failed)
+    knobs.allowed_copies = MANY
+    with pytest.raises(dist.DistBackendError):
+        work.wait()
+    data.untyped_storage().resize_(0 if rank == 1 else data.nbytes)
+    other = torch.full_like(VALUES, 7).to(device)
+    late_device.synchronize()
+    elastic.shrink()
+    assert other.cpu().unique() == 7
+    if rank == 1:
+        with contextlib.suppress(RuntimeError):  # It raises if the call took effect.
+            assert not elastic.generation().last_call_took_effect
+    dist.barrier()
+
+
+@pytest.mark.parametrize("device", ["late", "cpu"])
+def test_a_change_writes_no_result_to_memory_that_has_been_freed(device):
+    ranks.run(free_a_tensor_in_doubt, 3, device, ends_badly=[2])
+
+
+def hang_a_pooled_stream():
+    knobs, data = join()
+    dist.all_reduce(data[::2])
+    for stream in [late_device.Stream(priority=-1) for _ in range(8)][1:]:
+        with late_device.stream(stream):
+            late_device.stall()
+    dist.all_reduce(data[1::2], async_op=True).get_future().wait()
+    assert torch.equal(data.cpu(), 2 * VALUES)
+    dist.destroy_process_group()
+
+
+def test_a_call_avoids_the_streams_of_the_pool_that_hang():
+    ranks.run(hang_a_pooled_stream, 2)
+
+
+def hang_a_copy(cause):
+    knobs, data = join()
+    group = ranks.world_with_timeout(ranks.PATIENCE if cause == "aborted" else 10)
+    if dist.get_rank() == 0:
+        with contextlib.suppress(dist.DistBackendError):
+            dist.broadcast(-VALUES, 0, group)
+        return ranks.hear("done")
+    knobs.allowed_copies = 1
+    work = dist.broadcast(data, 0, group, async_op=True)
+    wait_until(lambda: copies(knobs) == 1 or work.is_completed())
+    if cause == "aborted":
+        elastic.native_group(group).abort("it was aborted")
+    with pytest.raises(dist.DistBackendError, match="aborted|timeout"):
+        work.wait()
+    data.copy_(VALUES)
+    reached = late_device.current_stream().record_event()
+    reached.query()
+    time.sleep(0.5)
+    knobs.allowed_copies = MANY
+    late_device.synchronize()
+    assert torch.equal(data.cpu(), VALUES)
+    ranks.tell("done")
+
+
+@pytest.mark.parametrize("cause", ["aborted", "timeout"])
+def test_a_call_gives_up_on_a_copy_that_hangs_and_orders_the_callers_stream_after_it(cause):
+    ranks.run(hang_a_copy, 2, cause)
+
+
+def hang_a_callbacks_kernel():
+    _, data = join()
+    group = ranks.world_with_timeout(ranks.PATIENCE)
+    (work := dist.all_reduce(data, group=group, async_op=True)).wait()
+    elastic.native_group(group).set_timeout(1)
+    ranks.tell(dist.get_rank())
+    ranks.hear(1 - dist.get_rank())
+    work.get_future().then(lambda _: late_device.stall())
+    with pytest.raises(dist.DistBackendError, match="has not run the kernels of a callback"):
+        work.wait()
+
+
+def test_a_callbacks_kernel_that_hangs_meets_the_timeout():
+    ranks.run(hang_a_callbacks_kernel, 2)
+
+
 def go_on_without_a_rank():
     knobs, data = join()
     dist.barrier()
@@ -239,12 +375,8 @@ def test_no_copy_begins_once_an_exit_has_unloaded_the_device(call):
     ranks.run(exit_during_copies, 2, call)
 
 
-def save_during_a_call(call):
-    knobs, data = join()
-    start = {
-        "sum": lambda: dist.all_reduce(data, async_op=True),
-        "message": lambda: dist.isend(2 * data, 0) if dist.get_rank() else dist.irecv(data, 1),
-    }[call]
+def save_during_a_receive():
+    _, data = join()
 
     def save(*_):
         ranks.tell("handling")
@@ -255,20 +387,19 @@ def save_during_a_call(call):
     if dist.get_rank() == 0:
         seen = []
         signal.signal(signal.SIGUSR1, save)
-        work = start()
+        work = dist.irecv(data, 1)
         signal.raise_signal(signal.SIGUSR1)
         work.wait()
         assert torch.equal(seen[0], VALUES) and torch.equal(data.cpu(), 2 * VALUES)
     else:
         ranks.hear("handling")
-        start().wait()
+        dist.send(2 * data, 0)
         ranks.tell("done")
     dist.destroy_process_group()
 
 
-@pytest.mark.parametrize("call", ["sum", "message"])
-def test_a_tensor_stays_as_it_is_during_a_signal_handler(call):
-    ranks.run(save_during_a_call, 2, call)
+def test_a_receives_tensor_stays_as_it_is_during_a_signal_handler():
+    ranks.run(save_during_a_receive, 2)
 
 
 def write_during_sums():
@@ -277,30 +408,31 @@ def write_during_sums():
     _, data = join()
     tensors = [data, data.clone()]
 
+    seen = []
+
     def overwrite(*_):
         for tensor in tensors:
+            seen.append(tensor.cpu())
             tensor.zero_()
-        late_device.synchronize()
-        ranks.tell("written")
 
     if dist.get_rank() > 0:
-        ranks.hear("written")
+        ranks.hear("signalled")
+        time.sleep(1)
     works = [dist.all_reduce(tensor, async_op=True) for tensor in tensors]
-    if dist.get_rank() == 0:
-        signal.signal(signal.SIGUSR1, overwrite)
-        signal.raise_signal(signal.SIGUSR1)
-    for work, tensor in zip(works, tensors, strict=True):
-        work.wait()
-        assert torch.equal(tensor.cpu(), 3 * VALUES)
+    ranks.tell("signalled")
+    signal.signal(signal.SIGUSR1, overwrite)
+    signal.raise_signal(signal.SIGUSR1)
+    assert all(work.wait() for work in works) and not any(tensor.cpu().any() for tensor in tensors)
+    assert torch.equal(torch.stack(seen), 3 * VALUES.expand(2, -1))
     dist.destroy_process_group()
 
 
-def test_what_a_signal_handler_writes_enters_no_sum():
+def test_a_signal_handler_sees_whole_sums_and_what_it_writes_enters_none():
     ranks.run(write_during_sums, 3, TAKETURNS_SHARED_MEMORY="0")
 
 
 def leave_kernels_behind(is_awaited):
-    """The result arrives during the handler, whose kernels run only after it has returned or waited."""
+    """The message arrives during the handler, whose kernels run only after it has returned or waited."""
     _, data = join()
 
     def swap(*_):
@@ -315,17 +447,17 @@ def leave_kernels_behind(is_awaited):
     if dist.get_rank() == 0:
         saved = torch.empty_like(data)
         signal.signal(signal.SIGUSR1, swap)
-        work = dist.all_reduce(data, async_op=True)
+        work = dist.irecv(data, 1)
         signal.raise_signal(signal.SIGUSR1)
         work.wait()
         assert torch.equal(saved.cpu(), VALUES) and torch.equal(data.cpu(), 2 * VALUES)
     else:
         ranks.hear("handling")
-        dist.all_reduce(data)
+        dist.send(2 * data, 0)
         ranks.tell("done")
     dist.destroy_process_group()
 
 
 @pytest.mark.parametrize("is_awaited", [False, True])
-def test_a_result_follows_the_kernels_of_a_signal_handler(is_awaited):
+def test_a_message_follows_the_kernels_of_a_signal_handler(is_awaited):
     ranks.run(leave_kernels_behind, 2, is_awaited)

@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 import os
+import signal
+import threading
 
 import late_device
 import pytest
@@ -165,6 +167,148 @@ def use_streams():
 
 def test_waits_and_futures_order_streams():
     ranks.run(use_streams, 2)
+
+
+def overwrite_a_staged_input():
+    module = join()
+    first, second = module.Stream(), module.Stream()
+    for layout in (lambda matrix: matrix[:, 0], lambda matrix: matrix[0]._neg_view(), lambda matrix: matrix[0]):
+        matrix, whole = (torch.full(shape, 1.0 + dist.get_rank()).to(DEVICE) for shape in ([32, 32], [64]))
+        module.synchronize()
+        with module.stream(first):
+            delay(0.3 * dist.get_rank())
+            gathering = dist.all_gather_into_tensor(whole, layout(matrix), async_op=True)
+        with module.stream(second):
+            dist.broadcast(matrix, 0)
+        assert gathering.wait() and whole.cpu()[::32].abs().tolist() == [1, 2]
+    dist.destroy_process_group()
+
+
+def test_a_later_call_on_another_stream_does_not_overwrite_an_input():
+    ranks.run(overwrite_a_staged_input, 2)
+
+
+def halve_late(tensor):
+    half = tensor / 2
+    delay(0.1)
+    return tensor.copy_(half)
+
+
+def read_after_a_callback():
+    module, seen = join(), []
+    signal.signal(signal.SIGUSR1, lambda *_: seen.append(data.cpu()))
+    ways = [lambda: work.wait(), dist.barrier, lambda: list(iter(lambda: work.is_completed(), True))]
+    for number, (wait, is_done) in enumerate(itertools.product([*ways, None], [False, True])):
+        if dist.get_rank() == 1:
+            ranks.hear(number)
+        work = dist.all_reduce(data := torch.ones(1000).to(DEVICE), async_op=True)
+        if is_done:
+            ranks.tell(number)
+            work.wait()
+        work.get_future().then(lambda done: done.value()[0]).add_done_callback(lambda done: halve_late(done.value()))
+        ranks.tell(number)
+        with module.stream(module.Stream()):
+            signal.raise_signal(signal.SIGUSR1) if wait is None else (wait(), seen.append(data.cpu()))
+        work.wait()
+        assert seen.pop().unique() == 1, number
+    dist.destroy_process_group()
+
+
+def test_waits_and_handlers_follow_the_kernels_of_callbacks():
+    ranks.run(read_after_a_callback, 2)
+
+
+def use_the_futures_of_a_hook():
+    module, futures, streams = join(), [], set()
+
+    def halve(_, buffer):
+        streams.add(module.current_stream().stream_id)
+        return halve_late(buffer)
+
+    def outer(bucket):
+        return dist.all_reduce(bucket, async_op=True).get_future().then(lambda _: halve(_, bucket))
+
+    def awaited(bucket):
+        (work := dist.all_reduce(bucket, async_op=True)).wait()
+        return work.get_future().then(lambda _: halve(_, bucket))
+
+    def inner(bucket):
+        def sum_the_rest(_):
+            future = dist.all_reduce(bucket[2:], async_op=True).get_future()
+            future.add_done_callback(lambda _: result.set_result(halve(_, bucket)))
+
+        result = torch.futures.Future()
+        dist.all_reduce(bucket[:2], async_op=True).get_future().add_done_callback(sum_the_rest)
+        return result
+
+    def own(bucket):
+        (begun := torch.futures.Future()).then(lambda _: (work := dist.all_reduce(bucket), work))
+        result = begun.then(lambda _: halve(_, bucket))
+        threading.Thread(target=begun.set_result, args=[None]).start()
+        return result
+
+    for start, stream in itertools.product([outer, awaited, inner, own], [module.current_stream(), module.Stream()]):
+        with module.stream(stream):
+            model = nn.parallel.DistributedDataParallel(layer := nn.Linear(4, 1, bias=False).to(DEVICE))
+            model.register_comm_hook(start, lambda hook, bucket: futures.append(hook(bucket.buffer())) or futures[-1])
+            model(torch.ones(1, 4).to(DEVICE)).sum().backward()
+            with module.stream(module.Stream()):
+                assert futures[-1].wait().cpu().unique() == 1, start
+            assert layer.weight.grad.cpu().unique() == 1 and streams == {stream.stream_id}, start
+        streams.clear()
+    dist.destroy_process_group()
+
+
+def test_a_hooks_callbacks_run_on_its_stream_and_their_futures_order_any_other():
+    ranks.run(use_the_futures_of_a_hook, 2)
+
+
+def capture_beside_a_sum():
+    """The sum, its copy to a tensor with strides, and its callback all end during the capture."""
+    module, values, has_run = join(), torch.arange(4_000_000.0), threading.Event()
+    data, other, stream = values.to(DEVICE), torch.zeros(1).to(DEVICE), module.Stream()
+    dist.all_reduce(data[::2])
+    ranks.hear("capturing") if dist.get_rank() == 1 else None
+    work = dist.all_reduce(data[1::2], async_op=True)
+    work.get_future().then(lambda _: has_run.set())
+    with torch.cuda.graph(torch.cuda.CUDAGraph(), stream=stream) if DEVICE == "cuda" else late_device.capture(stream):
+        if hasattr(torch.Stream, "is_capturing"):
+            with pytest.raises(RuntimeError, match="cannot be captured"):
+                dist.all_reduce(other)
+        ranks.tell("capturing")
+        has_run.wait()
+        work.wait()
+    assert_same_bits(data.cpu(), 2 * values)
+    dist.destroy_process_group()
+
+
+def test_a_graph_can_be_captured_while_a_call_runs():
+    ranks.run(capture_beside_a_sum, 2)
+
+
+def free_the_storage():
+    module = join()
+    for is_strided in (False, True):
+        group, data = dist.new_group(), torch.ones(2_000_000).to(DEVICE)
+        tensor = data[::2] if is_strided else data
+        if dist.get_rank() == 1:
+            ranks.hear(is_strided)
+            with contextlib.suppress(dist.DistBackendError):
+                dist.broadcast(tensor, 1, group)
+            continue
+        work = dist.broadcast(tensor, 1, group, async_op=True)
+        data.untyped_storage().resize_(0)
+        other = torch.full([2_000_000], 7.0).to(DEVICE)
+        module.synchronize()
+        ranks.tell(is_strided)
+        with pytest.raises(dist.DistBackendError, match="storage was moved or shrunk"):
+            work.wait()
+        assert other.cpu().unique() == 7
+    dist.barrier()
+
+
+def test_a_call_fails_if_its_tensor_loses_its_memory():
+    ranks.run(free_the_storage, 2)
 
 
 def free_early():

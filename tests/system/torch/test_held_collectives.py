@@ -1,45 +1,41 @@
-"""A handler sees no tensor of an asynchronous collective change, and waits for no rank that is late."""
+"""A handler runs only while no collective is pending, and a late rank does not keep the program from going on."""
 
 import asyncio
+import collections
 import itertools
 import random
 import signal
 import threading
 import time
+from datetime import timedelta
 
 import pytest
 import ranks
 import torch
 import torch.distributed as dist
 from ranks import hear, tell
+from taketurns_torch import held_signals
 
 SIZES = [6, 600_000]
 
 
-def start():
+def start(patience=ranks.PATIENCE):
+    held_signals._PATIENCE = patience
     dist.init_process_group("taketurns")
     signal.alarm(ranks.PATIENCE)
     return dist.get_rank()
 
 
-def handle(handler):
-    """Sets the handler only now, when the calls are under way."""
-    has_run = []
-    signal.signal(signal.SIGUSR1, lambda *_: has_run.append(handler()))
+def raise_for(handler):
+    """Sets the handler only now, when the calls are under way. The list gets its result."""
+    results = []
+    signal.signal(signal.SIGUSR1, lambda *_: results.append(handler()))
     signal.raise_signal(signal.SIGUSR1)
-    return has_run[0]  # It has kept its place in the program.
+    return results
 
 
-def let_the_late_rank_come(note):
-    tell(f"running {note}")
-    hear(f"ended {note}")
-    time.sleep(0.05)
-
-
-def come_late(note, call):
-    hear(f"running {note}")
-    call()
-    tell(f"ended {note}")
+def handle(handler):
+    return raise_for(handler)[0]  # It has kept its place in the program.
 
 
 def parts(tensor):
@@ -70,176 +66,252 @@ CALLS = {
 }
 
 
-def swap_beside_each_collective(is_contiguous):
-    """Every rank but one has a handler, which also swaps other values in and out. The late rank needs them to run."""
-    rank, size = start(), dist.get_world_size()
-    early_ranks = dist.new_group(sorted(set(range(size)) - {size - 2}))
+def write_beside_each_collective(is_contiguous, is_put_off):
+    """Every rank but one has a handler. The late one comes after their signals, or once their programs have gone on."""
+    rank, size = start(0.01 if is_put_off else ranks.PATIENCE), dist.get_world_size()
     names = [name for name in CALLS if is_contiguous or name != "twice"]  # That one would block.
     for note in itertools.product(names, SIZES):
         call, values = CALLS[note[0]], torch.rand(2, note[1] // 6 * size, 1 if is_contiguous else 2)
         call(*(expected := values.clone())[..., 0]).wait()
         if rank == size - 2:
             for early in set(range(size)) - {rank}:
-                hear(f"running {note} {early}")
+                hear(f"{note} {early}")
+            time.sleep(0.05)
             call(*values[..., 0]).wait()
-            tell(f"ended {note}")
             continue
-
-        def swap(note=note, values=values):
-            saved = values.clone()
-            values.fill_(-1)
-            tell(f"running {note} {rank}")
-            hear(f"ended {note}")
-            dist.barrier(early_ranks)
-            assert values.max() == -1, note
-            values.copy_(saved)
-
         work = call(*values[..., 0])
-        handle(swap)
-        assert work.wait() and values.equal(expected), note
+        tell(f"{note} {rank}") if not is_put_off else None
+        seen = raise_for(lambda: (values.clone(), values.fill_(-1)))  # noqa: B023
+        assert seen or is_put_off
+        tell(f"{note} {rank}")
+        work.wait()
+        assert len(seen) == 1 and seen[0][0].equal(expected) and values.unique() == -1, note
 
 
+@pytest.mark.parametrize("is_put_off", [False, True])
 @pytest.mark.parametrize(
     ("size", "is_contiguous", "variables"),
     [(2, True, {}), (3, False, {}), (5, True, {"TAKETURNS_SHARED_MEMORY": "0", "TAKETURNS_SHARDS": "2"})],
 )
-def test_every_collective_leaves_its_tensors_alone_during_a_handler(size, is_contiguous, variables):
-    ranks.run(swap_beside_each_collective, size, is_contiguous, **variables)
+def test_a_handler_sees_each_collectives_whole_result_and_its_writes_stand(size, is_contiguous, variables, is_put_off):
+    ranks.run(write_beside_each_collective, size, is_contiguous, is_put_off, **variables)
 
 
-def wait_for_the_handler():
-    weights, seen = torch.ones(1000), []
+def signal_beside_a_late_rank(patience):
+    """Rank 1 joins the sum well after rank 0 has had its signal."""
+    seen = []
 
     def save(*_):
-        seen.append(weights[0].item())
-        let_the_late_rank_come("")
-        seen.append(weights[-1].item())
+        seen.extend(weights.unique().tolist())
+        dist.all_reduce(own := torch.tensor([10.0]))
+        seen.append(own.item())
 
     signal.signal(signal.SIGUSR1, save)  # Before the backend has loaded.
-    if start() == 1:
-        return come_late("", lambda: dist.all_reduce(weights))
+    rank, is_put_off = start(patience), patience < 1
     assert signal.getsignal(signal.SIGUSR1) is save
-    work = dist.all_reduce(weights, async_op=True)
-    signal.raise_signal(signal.SIGUSR1)
-    assert seen == [1, 1] and work.wait() and weights.min() == 2
-
-
-def test_a_stalled_sum_leaves_its_tensor_alone_during_a_handler():
-    ranks.run(wait_for_the_handler, 2)
-
-
-def ask_during_a_handler():
-    """Each way to keep a sum meets each way in which a handler may ask for its result."""
-    rank, alone = start(), dist.new_group([0])
-
-    def in_a_thread(action):
-        (thread := threading.Thread(target=action)).start()
-        thread.join()
-
-    def follow():
-        has_run = threading.Event()
-        future.add_done_callback(lambda _: has_run.set())
-        has_run.wait()
-
-    ways = {
-        "not": None,
-        "by a call": lambda: dist.all_reduce(weights, group=alone),
-        "by a later work": lambda: later.wait(),
-        "by the work": lambda: work.wait(),
-        "by a thread": lambda: in_a_thread(work.wait),
-        "by polling the work": lambda: list(iter(lambda: work.is_completed(), True)),
-        "by the future": lambda: future.wait(),
-        "by polling": lambda: list(iter(future.done, True)),
-        "by a callback": follow,
-    }
-
-    def save():
-        let_the_late_rank_come(note)
-        dist.all_reduce(flag := torch.ones(1))
-        if kept == "a callback":
-            dist.all_reduce(flag)
-        else:
-            dist.barrier()
-        assert flag >= 2 and weights.max() == 1 and not seen, note
-        if ways[way]:
-            ways[way]()
-            assert weights.min() == 2, note
-
-    for kept, count in {"nothing": 3, "the work": 6, "the future": len(ways), "a callback": len(ways)}.items():
-        for way in list(ways)[:count]:
-            note, weights, seen = (kept, way), torch.ones(100_000), []
-            if rank == 1:
-                come_late(note, lambda: (dist.all_reduce(weights), dist.all_reduce(torch.ones(1))))  # noqa: B023
-                dist.all_reduce(torch.ones(1))
-                dist.all_reduce(torch.ones(1)) if kept == "a callback" else dist.barrier()
-                continue
-            work, later = dist.all_reduce(weights, async_op=True), dist.all_reduce(torch.ones(1), async_op=True)
-            future = work.get_future() if kept in ("the future", "a callback") else None
-            if kept == "a callback":
-                future = future.then(lambda _: seen.append(weights.min()))  # noqa: B023
-            work = work if kept != "nothing" else None
-            handle(save)
-            assert weights.min() == 2, note
-            if future is not None:
-                future.wait()
-                assert seen == [2] * (kept == "a callback")
-
-
-def test_a_result_is_kept_out_during_a_handler_until_something_asks_for_it():
-    ranks.run(ask_during_a_handler, 2)
-
-
-def wait_for_one_of_two_callbacks():
-    rank, first, second, own_future = start(), torch.ones(4), torch.ones(4), torch.futures.Future()
-    side = dist.new_group()
     if rank == 1:
-        return come_late("", lambda: (dist.all_reduce(first), dist.all_reduce(second, group=side)))
-    scaled = dist.all_reduce(first, async_op=True).get_future().then(lambda _: first.div_(4))
-    dist.all_reduce(second, group=side, async_op=True).get_future().then(lambda _: own_future.set_result(None))
+        hear("signalled")
+        time.sleep(2)
+    work = dist.all_reduce(weights := torch.ones(1000), async_op=True)
+    if rank == 0:
+        tell("signalled") if not is_put_off else None
+        signal.raise_signal(signal.SIGUSR1)
+        assert bool(seen) != is_put_off
+        tell("signalled")
+    else:
+        work.wait()
+        save()
+    dist.all_reduce(later := torch.ones(1))
+    assert seen == [2, 20] and later == 2
+
+
+@pytest.mark.parametrize("patience", [0.1, ranks.PATIENCE])
+def test_a_handler_runs_after_an_unfinished_sum_and_before_the_next(patience):
+    ranks.run(signal_beside_a_late_rank, 2, patience)
+
+
+def overtake_a_handler():
+    rank = start(0.1)
+    hear("overtaken") if rank == 1 else None
+    work = dist.all_reduce(torch.ones(1), async_op=True)
+    with pytest.raises(dist.DistBackendError, match="signal handler put off by 1 calls"):
+        if rank == 1:
+            work.wait()
+            dist.all_reduce(torch.ones(1))
+            dist.all_reduce(torch.ones(1))
+        raise_for(lambda: dist.all_reduce(torch.ones(1)))
+        work = dist.all_reduce(torch.ones(1), async_op=True)
+        tell("overtaken")
+        work.wait()
+
+
+def test_a_handler_that_has_lost_its_place_among_the_collectives_fails_the_group():
+    ranks.run(overtake_a_handler, 2)
+
+
+def go_on_for_the_late_rank(then):
+    """Rank 1 joins the sum only once it has a message that rank 0 sends after its signal."""
+    rank, weights, seen, has_run = start(0.1), torch.ones(100_000), [], threading.Event()
+    if rank == 1:
+        dist.recv(torch.ones(1), 0)
+        hear("asleep") if then in ("sleeps", "waits for an event") else None
+        return dist.all_reduce(weights)
+    work = dist.all_reduce(weights, async_op=True)
+    signal.signal(signal.SIGUSR1, lambda *_: (seen.append(weights.unique().item()), has_run.set()))
+    signal.raise_signal(signal.SIGUSR1)
+    assert not seen and signal.getsignal(signal.SIGURG) == signal.SIG_DFL
+    if then == "resets the other signals":  # As Lightning does.
+        for number in (signal.SIGURG, signal.SIGWINCH):
+            signal.signal(number, signal.SIG_DFL)
+    dist.send(torch.ones(1), 1)
+    threading.Timer(0.3, tell, ["asleep"]).start()
+    if then == "sleeps":
+        signal.pause() if not seen else None
+    elif then == "waits for an event":
+        has_run.wait()
+    elif then == "polls":
+        while not work.is_completed():
+            pass
+    else:
+        work.wait()
+    assert seen == [2]
+
+
+@pytest.mark.parametrize("then", ["waits", "polls", "sleeps", "waits for an event", "resets the other signals"])
+def test_a_handler_that_is_put_off_runs_once_the_call_ends(then):
+    outputs = ranks.run(go_on_for_the_late_rank, 2, then)
+    assert "a signal handler is put off" in outputs[0]
+
+
+def stand_within_a_short_timeout():
+    rank, weights = start(), torch.ones(1)
+    group = dist.new_group(timeout=timedelta(seconds=30))
+    hear("gone on") if rank == 1 else None
+    work = dist.all_reduce(weights, group=group, async_op=True)
+    seen = raise_for(weights.item)
+    tell("gone on")
+    assert work.wait() and seen == [2]
+
+
+def test_the_program_goes_on_well_before_a_call_would_time_out():
+    ranks.run(stand_within_a_short_timeout, 2)
+
+
+def overlap_for_ever():
+    """Rank 0 always has three sums pending, and rank 1 takes longer for each than rank 0 stands still at first."""
+    rank, pending, seen = start(0.02), collections.deque(), []
+    for step in itertools.count():
+        time.sleep(0.05 * rank)
+        pending.append((tensor := torch.tensor([1.0, len(seen)]), dist.all_reduce(tensor, async_op=True)))
+        if step == 3 and rank == 0:
+            seen = raise_for(lambda: [each[0].item() for each, _ in pending])
+        if len(pending) > 3 * (rank == 0):
+            oldest, work = pending.popleft()
+            if work.wait() and oldest[1]:
+                break
+    assert rank == 1 or set(seen[0]) == {2}
+    for _ in range(3 * rank):
+        dist.all_reduce(torch.ones(2))
+
+
+def test_calls_that_always_overlap_do_not_put_a_handler_off_for_ever():
+    ranks.run(overlap_for_ever, 2)
+
+
+def chain_callbacks_for_ever():
+    rank, seen, has_ended = start(0.2), [], threading.Event()
+    weights = torch.zeros(100_000)
+
+    def go_on(_):
+        if weights[0]:
+            return has_ended.set()
+        weights.fill_(len(seen))
+        dist.all_reduce(weights, async_op=True).get_future().add_done_callback(go_on)
 
     def save():
-        let_the_late_rank_come("")
-        scaled.wait()
+        before = weights.clone()
         time.sleep(0.2)
-        assert first.unique() == 0.5 and second.unique() == 1
-        own_future.wait()
-        assert second.unique() == 2
+        return before.equal(weights)
 
-    handle(save)
-
-
-def test_a_wait_for_one_callback_brings_no_other_result_in():
-    ranks.run(wait_for_one_of_two_callbacks, 2)
-
-
-def go_on_after_a_handler():
-    """The late rank comes only after further handlers, and further calls on the same tensor."""
-    rank = start()
-    for then in ("watches the tensor", "sums it again", "makes a barrier", "changes its input"):
-        weights, gathered = torch.ones(100_000), torch.zeros(200_000)
-        if rank == 1:
-            hear(then)
-        if then == "changes its input":
-            work = dist.all_gather_into_tensor(gathered, weights, async_op=True)
-        else:
-            work = dist.all_reduce(weights, async_op=True)
-        for _ in range(3 * (rank == 0)):
-            handle(lambda: weights.fill_(7) if then == "changes its input" else None)  # noqa: B023
-        if then == "sums it again":
-            work = dist.all_reduce(weights[:50_000], async_op=True)
-            handle(lambda: None) if rank == 0 else None
-        tell(then) if rank == 0 else None
-        while then == "watches the tensor" and weights.min() == 1:
-            time.sleep(0.01)
-        dist.barrier() if then == "makes a barrier" else work.wait()
-        if then == "changes its input":
-            assert gathered.unique() == 1 and weights.unique() == (7 if rank == 0 else 1)
-        else:
-            assert weights[50_000:].unique() == 2 and weights[:50_000].unique() == (4 if then == "sums it again" else 2)
+    begun = torch.futures.Future()
+    begun.add_done_callback(go_on)
+    threading.Thread(target=begun.set_result, args=[None]).start()
+    if rank == 0:
+        seen = raise_for(save)
+    has_ended.wait()
+    assert rank == 1 or seen == [True]
 
 
-def test_a_sum_that_outlasts_a_handler_ends_as_any_other():
-    ranks.run(go_on_after_a_handler, 2)
+def test_a_chain_of_callbacks_does_not_put_a_handler_off_for_ever():
+    ranks.run(chain_callbacks_for_ever, 2)
+
+
+def wait_for_a_callback_by_an_event(patience):
+    rank, weights, has_run = start(patience), torch.ones(1), threading.Event()
+    if rank == 1:
+        hear("signalled")
+        time.sleep(0.5)
+    dist.all_reduce(weights, async_op=True).get_future().then(lambda _: (weights.div_(4), has_run.set()))
+    tell("signalled")
+    seen = raise_for(lambda: (has_run.wait(), weights.item()))
+    dist.barrier()
+    assert seen == [(True, 0.5)]
+
+
+@pytest.mark.parametrize("patience", [0.01, ranks.PATIENCE])
+def test_a_handler_may_wait_for_a_collectives_callback_by_an_event(patience):
+    ranks.run(wait_for_a_callback_by_an_event, 2, patience)
+
+
+def press_ctrl_c_while_standing():
+    rank, seen = start(), []
+    if rank == 1:
+        hear("interrupted")
+    work = dist.all_reduce(weights := torch.ones(1), async_op=True)
+    if rank == 0:
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        signal.signal(signal.SIGUSR1, lambda *_: seen.append(weights.item()))
+
+        def press():
+            while not held_signals._held.holds:
+                time.sleep(0.01)
+            time.sleep(0.1)
+            signal.raise_signal(signal.SIGINT)
+
+        threading.Thread(target=press).start()
+        with pytest.raises(KeyboardInterrupt):
+            signal.raise_signal(signal.SIGUSR1)
+        assert not seen
+        tell("interrupted")
+    assert work.wait() and seen == [2] * (rank == 0)
+
+
+def test_ctrl_c_ends_the_stand_and_loses_no_handler():
+    ranks.run(press_ctrl_c_while_standing, 2)
+
+
+def signal_beside_a_barrier():
+    hear("handled") if start() == 1 else None
+    work = dist.barrier(async_op=True)
+    handle(lambda: tell("handled"))
+    work.wait()
+
+
+def test_a_handler_does_not_wait_for_a_call_without_tensors_or_callbacks():
+    ranks.run(signal_beside_a_barrier, 2)
+
+
+def share_a_tensor():
+    rank, weights = start(0.01), torch.ones(1_000_000)
+    hear("signalled") if rank == 1 else None
+    work = dist.all_reduce(weights, async_op=True)
+    seen = raise_for(weights.share_memory_)
+    tell("signalled")
+    assert work.wait() and seen and weights.unique() == 2
+
+
+def test_a_handler_may_move_the_storage_of_a_sum():
+    ranks.run(share_a_tensor, 2)
 
 
 def signal_calls_that_move():
@@ -266,7 +338,7 @@ def signal_all_ranks_at_random():
         before = [tensor.clone() for tensor in tensors]
         time.sleep(pauses.uniform(0, 0.05))
         wrong.extend(step for old, new in zip(before, tensors, strict=True) if not old.equal(new))
-        wrong.extend(step for old in before[:2] if old.min() != old.max())
+        wrong.extend(step for old, end in zip(before, [size, size**2, size**2], strict=False) if old.ne(end).any())
 
     signal.signal(signal.SIGALRM, save)
     for step in range(30):
@@ -283,6 +355,7 @@ def signal_all_ranks_at_random():
         while not works[-1].is_completed():
             time.sleep(0.001)
         signal.setitimer(signal.ITIMER_REAL, 0)
+        tensors = []
         assert whole.unique() == size * size and not wrong
 
 
@@ -290,13 +363,17 @@ def test_chained_calls_stay_right_under_handlers_on_all_ranks():
     ranks.run(signal_all_ranks_at_random, 3, TAKETURNS_SHARED_MEMORY="0")
 
 
+def come_late(rank):
+    hear("signalled") if rank == 1 else tell("signalled")
+    time.sleep(rank)
+
+
 def outlast_the_silence():
     rank, weights = start(), torch.ones(100_000)
-    if rank == 1:
-        come_late("", lambda: dist.all_reduce(weights))
-    else:
-        dist.all_reduce(weights, async_op=True)
-        assert handle(lambda: (let_the_late_rank_come(""), time.sleep(4), weights.max()))[-1] == 1
+    come_late(rank)
+    work = dist.all_reduce(weights, async_op=True)
+    assert rank == 1 or handle(lambda: (time.sleep(4), weights.min()))[-1] == 2
+    work.wait()
     dist.all_reduce(weights)
     assert weights.unique() == 4
 
@@ -307,37 +384,40 @@ def test_a_long_handler_does_not_get_its_rank_taken_for_dead():
 
 def signal_beside_a_sparse_sum():
     rank, entries = start(), torch.eye(3).to_sparse()
-    if rank == 1:
-        come_late("", lambda: dist.all_reduce(entries))
-    else:
-        work = dist.all_reduce(entries, async_op=True)
-        assert handle(lambda: (entries._values().neg_(), let_the_late_rank_come(""), entries._values().sum()))[-1] == -3
-        work.wait()
-    assert entries.to_dense().equal(2 * torch.eye(3))
+    come_late(rank)
+    work = dist.all_reduce(entries, async_op=True)
+    assert handle(lambda: entries._values().neg_().sum()) == -6
+    assert work.wait() and entries.to_dense().equal(-2 * torch.eye(3))
 
 
-def test_a_sparse_sum_leaves_its_tensor_alone_during_a_handler():
+def test_a_handler_follows_a_sparse_sum():
     ranks.run(signal_beside_a_sparse_sum, 2)
 
 
-def signal_an_event_loop():
-    rank, weights = start(), torch.ones(1)
-    if rank == 1:
-        return come_late("", lambda: dist.all_reduce(weights))
+def signal_an_event_loop(module, is_set_first, is_put_off):
+    weights, loop = torch.ones(1), (runner := asyncio.Runner(loop_factory=__import__(module).new_event_loop)).get_loop()
+    seen = loop.create_future()
+
+    def set_handler():
+        loop.add_signal_handler(signal.SIGUSR1, lambda tensor: seen.set_result(tensor.item()), weights)
 
     async def main():
-        loop = asyncio.get_running_loop()
-        seen = loop.create_future()
-        loop.add_signal_handler(signal.SIGUSR1, lambda: (let_the_late_rank_come(""), seen.set_result(weights.item())))
+        set_handler() if is_set_first else None
+        rank = start(0.01 if is_put_off else ranks.PATIENCE)
+        set_handler() if not is_set_first else None
+        come_late(rank) if rank == 1 or not is_put_off else None
         signal.raise_signal(signal.SIGUSR1)
         work = dist.all_reduce(weights, async_op=True)
-        assert await seen == 1 and work.wait() and weights == 2
+        loop.call_later(0.2, tell, "signalled")
+        assert await seen == 2 and work.wait()
 
-    asyncio.run(main())
+    runner.run(main())
 
 
-def test_an_event_loops_handler_is_kept_from_a_sum_that_began_after_the_signal():
-    ranks.run(signal_an_event_loop, 2)
+@pytest.mark.parametrize(("is_set_first", "is_put_off"), [(False, False), (False, True), (True, False)])
+@pytest.mark.parametrize("module", ["asyncio", "uvloop"])
+def test_an_event_loops_handler_waits_for_a_sum_that_began_after_the_signal(module, is_set_first, is_put_off):
+    ranks.run(signal_an_event_loop, 2, module, is_set_first, is_put_off)
 
 
 def signal_beside_a_callbacks_sum(async_op):
@@ -349,19 +429,39 @@ def signal_beside_a_callbacks_sum(async_op):
         return work if async_op else work.wait()
 
     begun = ready.then(add)
-    if rank == 1:
-        return come_late("", lambda: (ready.set_result(None), dist.barrier()))
+    come_late(rank)
     threading.Thread(target=ready.set_result, args=[None]).start()
     has_begun.wait()
     dist.barrier(async_op=True)
-    assert handle(lambda: (let_the_late_rank_come(""), weights.item()))[-1] == 1
+    assert handle(weights.item) == 2
     begun.wait()
-    assert weights == 2
 
 
 @pytest.mark.parametrize("async_op", [False, True])
-def test_a_callbacks_sum_leaves_its_tensor_alone_during_a_handler(async_op):
+def test_a_handler_waits_for_a_sum_that_a_callback_has_begun(async_op):
     ranks.run(signal_beside_a_callbacks_sum, 2, async_op)
+
+
+def need_the_main_threads_lock():
+    rank, weights, lock, has_begun = start(0.1), torch.ones(2), threading.Lock(), threading.Event()
+
+    def halve(_):
+        weights[0] /= 2
+        has_begun.set()
+        with lock:
+            weights[1] /= 2
+
+    hear("attached") if rank == 1 else lock.acquire()
+    (work := dist.all_reduce(weights, async_op=True)).get_future().then(halve)
+    tell("attached")
+    has_begun.wait()
+    seen = raise_for(weights.tolist)
+    lock.release() if rank == 0 else None
+    assert work.wait() and seen == [[1, 1]]
+
+
+def test_a_handler_is_put_off_for_a_callback_that_needs_the_program():
+    ranks.run(need_the_main_threads_lock, 2)
 
 
 def signal_a_running_callback():
@@ -382,3 +482,47 @@ def signal_a_running_callback():
 
 def test_a_handler_waits_for_a_callback_that_is_running():
     ranks.run(signal_a_running_callback, 2)
+
+
+def save_on_each_rank_as_the_signal_comes():
+    """Rank 0's signal comes before its call, and rank 1's after it."""
+    rank, weights = start(), torch.ones(1)
+    saved = handle(weights.clone) if rank == 0 else None
+    dist.all_reduce(weights)
+    saved = handle(weights.clone) if rank == 1 else saved
+    dist.all_gather(parts := [torch.empty(1), torch.empty(1)], saved)
+    assert parts[0] == parts[1]
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_the_handlers_of_all_ranks_see_the_same_calls():
+    ranks.run(save_on_each_rank_as_the_signal_comes, 2)
+
+
+def sum_on_a_thread_during_a_handler():
+    start()
+    weights, has_begun = torch.ones(1), threading.Event()
+    (trainer := threading.Thread(target=lambda: (has_begun.wait(), dist.all_reduce(weights)))).start()
+    seen = handle(lambda: (weights.item(), has_begun.set(), trainer.join(5), weights.item()))
+    trainer.join()
+    assert seen[0] == seen[-1]
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_handler_sees_no_sum_that_another_thread_begins_meanwhile():
+    ranks.run(sum_on_a_thread_during_a_handler, 2)
+
+
+def set_a_flag_beside_a_standing_sum():
+    hear("judged") if start(0.1) == 1 else None
+    work = dist.all_reduce(torch.ones(1), async_op=True)
+    flags = raise_for(lambda: True)
+    time.sleep(1)
+    has_run = bool(flags)
+    tell("judged")
+    assert work.wait() and has_run
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_handler_that_only_sets_a_flag_runs_beside_a_standing_sum():
+    ranks.run(set_a_flag_beside_a_standing_sum, 2)

@@ -249,10 +249,7 @@ def train_while_the_main_thread_waits(wait, ending, debugger=None):
         if debugger == "started by the handler":  # As breakpoint() does it.
             sys._getframe().f_trace = sys._getframe(1).f_trace = trace
             sys.settrace(trace)
-        tell("saving")
-        hear("summed")
-        time.sleep(0.3)
-        seen.append(weights.max().item())
+        seen.append(weights.min().item())
         if ending == "raises":
             raise InterruptedError
 
@@ -261,14 +258,15 @@ def train_while_the_main_thread_waits(wait, ending, debugger=None):
         dist.init_process_group("taketurns")
         dist.barrier()
         if (rank := dist.get_rank()) == 1:
-            hear("saving")
+            hear("signalled")
+            time.sleep(1)
         work = dist.all_reduce(weights, async_op=True)
         if rank == 0:
             signal.pthread_kill(main_thread, signal.SIGUSR1)
-            while not seen or weights.min() == 1:  # The result comes unasked once the handler has ended.
+            tell("signalled")
+            while not seen:
                 time.sleep(0.01)
         work.wait()
-        tell("summed")
         dist.barrier()
         os.write(writer, b"rank %d" % rank)
 
@@ -279,13 +277,13 @@ def train_while_the_main_thread_waits(wait, ending, debugger=None):
         sys.settrace(trace)
     with contextlib.suppress(InterruptedError):
         trainer.join() if wait == "join" else select.select([reader], [], [])
-    assert (os.read(reader, 6), seen) in [(b"rank 0", [1]), (b"rank 1", [])]
+    assert (os.read(reader, 6), seen) in [(b"rank 0", [2]), (b"rank 1", [])]
     if debugger and seen:
         assert sys.gettrace() is trace and events == (["call", "return"] if debugger == "running" else ["return"])
 
 
 @pytest.mark.parametrize(("wait", "ending"), [("join", "returns"), ("select", "returns"), ("select", "raises")])
-def test_the_handler_of_a_main_thread_that_only_waits_sees_no_change(wait, ending):
+def test_the_handler_of_a_main_thread_that_only_waits_sees_the_whole_sum(wait, ending):
     ranks.run(train_while_the_main_thread_waits, 2, wait, ending)
 
 
@@ -385,3 +383,35 @@ def press_ctrl_c_twice(where):
 @pytest.mark.parametrize("where", ["call", "backward", "hook"])
 def test_a_second_ctrl_c_ends_a_wait_despite_the_programs_handler(where):
     ranks.run(press_ctrl_c_twice, 2, where)
+
+
+def move_a_receives_storage(way, arrives_within):
+    rank, _ = start()
+    data, others = torch.zeros(1 << 20), []
+
+    def move(*_):
+        data.share_memory_() if way == "shared" else data.untyped_storage().resize_(0)
+        others.extend(torch.full([1 << 20], 7.0) for _ in range(3))
+        if arrives_within:
+            tell("moved")
+            hear("sent")
+
+    if rank == 1:
+        hear("moved")
+        with contextlib.suppress(dist.DistBackendError):
+            dist.send(data + 1, 0)
+        return tell("sent")
+    signal.signal(signal.SIGUSR1, move)
+    work = dist.irecv(data, 1)
+    signal.raise_signal(signal.SIGUSR1)
+    tell("moved")
+    with pytest.raises(dist.DistBackendError, match="storage was moved or shrunk"):
+        work.wait()
+    hear("sent")
+    assert torch.cat(others).unique() == 7
+
+
+@pytest.mark.parametrize("arrives_within", [False, True])
+@pytest.mark.parametrize("way", ["shared", "freed"])
+def test_a_receive_fails_if_a_handler_takes_its_memory_away(way, arrives_within):
+    ranks.run(move_a_receives_storage, 2, way, arrives_within)

@@ -17,7 +17,8 @@ void Backlog::add(Task& task) {
   unsettled_.insert(entry);
   due_.emplace(task.stamp(), task.number());
   for (const Buffers::Use& use : task.buffers().uses()) {
-    if (use.staging.defined() && !use.is_written()) continue;  // It has been copied already.
+    // Such an input has been copied already. On a device, that copy has only been given to the caller's stream.
+    if (use.staging.defined() && !use.is_written() && use.tensor.is_cpu()) continue;
     auto& index = !use.is_written() ? inputs_in_place_ : use.is_staged() ? staged_outputs_ : outputs_in_place_;
     index.add(task.number(), use.footprint);
   }

@@ -55,7 +55,9 @@ class PassHints final : public Copier::Job {
 thread_local int latest_pass = -1;  // Passes are numbered as they begin.
 thread_local std::shared_ptr<PassHints> present_hints;
 
-/// As under reentrant checkpointing. PyTorch exports the address of a member of the present pass, but not the pass.
+}  // namespace
+
+// PyTorch exports the address of a member of the present pass, but not the pass.
 bool is_in_nested_pass() {
   using torch::autograd::GraphTask;
   const auto* member = reinterpret_cast<const char*>(torch::autograd::get_current_graph_task_exec_info());
@@ -64,8 +66,6 @@ bool is_in_nested_pass() {
   return reinterpret_cast<const GraphTask*>(member - offsetof(GraphTask, exec_info_))->reentrant_depth_ > 0;
 #pragma GCC diagnostic pop
 }
-
-}  // namespace
 
 // DDP waits in a final callback, which it queues after its last call, so this one runs before it. If the pass fails,
 // the engine drops the callback. A nested pass cannot reach the end of the outer one, so it begins nothing, and nor

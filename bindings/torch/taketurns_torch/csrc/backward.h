@@ -10,5 +10,7 @@ namespace taketurns::pytorch {
 void note_hand_over(const SharedGroup& group, const Mirror* mirror);
 /// This thread is about to wait for a call.
 void note_end_of_computing() noexcept;
+/// Call it within a backward pass. Reentrant checkpointing nests them.
+bool is_in_nested_pass();
 
 }  // namespace taketurns::pytorch

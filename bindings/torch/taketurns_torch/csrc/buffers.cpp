@@ -14,16 +14,30 @@
 namespace taketurns::pytorch {
 namespace {
 
+size_t bytes_needed_by(const at::Tensor& tensor) {
+  return at::detail::computeStorageNbytes(tensor.sizes(), tensor.strides(), tensor.itemsize(), tensor.storage_offset());
+}
+
+bool fits_its_storage(const at::Tensor& tensor) {
+  return tensor.numel() == 0 || bytes_needed_by(tensor) <= tensor.storage().nbytes();
+}
+
 void check_supported(const at::Tensor& tensor) {
   check_device_of(tensor);
   TORCH_CHECK(!tensor.is_nested(), "taketurns does not support nested tensors");
   TORCH_CHECK(tensor.layout() == at::kStrided, "taketurns takes only dense tensors in this call, and this one is ",
               tensor.layout(), "; use to_dense()");
   TORCH_CHECK(!tensor.is_quantized(), "taketurns does not support quantized tensors");
-  const size_t needed =
-      at::detail::computeStorageNbytes(tensor.sizes(), tensor.strides(), tensor.itemsize(), tensor.storage_offset());
-  TORCH_CHECK(tensor.numel() == 0 || needed <= tensor.storage().nbytes(), "taketurns got a tensor that needs ", needed,
+  TORCH_CHECK(fits_its_storage(tensor), "taketurns got a tensor that needs ", bytes_needed_by(tensor),
               " bytes, but whose storage has been cut to ", tensor.storage().nbytes());
+}
+
+void check_writable(const at::Tensor& tensor) {
+  check_supported(tensor);
+  for (int64_t dimension = 0; dimension < tensor.dim(); ++dimension) {
+    TORCH_CHECK(tensor.stride(dimension) != 0 || tensor.size(dimension) < 2 || tensor.numel() == 0,
+                "taketurns cannot write to an expanded tensor, whose elements share memory; use clone()");
+  }
 }
 
 /// PyTorch cannot copy some types, such as packed integers, so their elements are passed off as integers.
@@ -74,9 +88,9 @@ void split_into_halves(const at::Tensor& tensor, const at::Tensor& staging) {
   copy_quietly(halves, staging);
 }
 
-/// The averages that `tensor` is to hold, given the sums in its staging tensor.
+/// The averages that `tensor` is to hold, given the sums in its staging tensor. It takes no memory of a device.
 at::Tensor divided(const at::Tensor& sums, int divisor, const at::Tensor& tensor) {
-  if (!is_summed_in_halves(tensor, divisor)) return sums.div(divisor, "trunc");
+  if (!is_summed_in_halves(tensor, divisor)) return sums.div_(divisor, "trunc");
   TORCH_CHECK(sums.numel() == 2 * tensor.numel(), "taketurns: a tensor was given other data during its collective");
   at::Tensor averages = plain_like(tensor);
   const at::Tensor on_cpu = sums.cpu();
@@ -190,7 +204,10 @@ bool Buffers::is_usable_in_place(const at::Tensor& tensor) const {
 
 void Buffers::note_device_of(const at::Tensor& tensor) {
   if (tensor.is_cpu()) return;
-  if (!mirror_) mirror_ = std::make_shared<Mirror>(tensor.device());
+  if (!mirror_) {
+    TORCH_CHECK(!is_capturing(current_stream(tensor.device())), "taketurns: a call cannot be captured in a graph");
+    mirror_ = std::make_shared<Mirror>(tensor.device());
+  }
   TORCH_CHECK(tensor.device() == mirror_->device(), "taketurns takes tensors of one accelerator in a call, and got ",
               mirror_->device(), " and ", tensor.device());
   has_staging_ = true;
@@ -210,11 +227,7 @@ const at::Tensor& Buffers::use(const at::Tensor& tensor, Access access, at::Tens
 }
 
 Output Buffers::target(const at::Tensor& tensor, Access access) {
-  check_supported(tensor);
-  for (int64_t dimension = 0; dimension < tensor.dim(); ++dimension) {
-    TORCH_CHECK(tensor.stride(dimension) != 0 || tensor.size(dimension) < 2 || tensor.numel() == 0,
-                "taketurns cannot write to an expanded tensor, whose elements share memory; use clone()");
-  }
+  check_writable(tensor);
   results_.push_back(tensor);
   if (!is_usable_in_place(tensor) || overlaps(targets_, mutable_bytes_of(tensor))) {
     return memory_for(use(tensor, access, staging_for(tensor, tensor.sizes())), access);
@@ -235,7 +248,7 @@ Output Buffers::updated_together(const Tensors& tensors) {
   if (tensors.size() == 1) return updated(tensors[0]);
   int64_t count = 0;
   for (const at::Tensor& tensor : tensors) {
-    check_supported(tensor);
+    check_writable(tensor);
     count += tensor.numel();
   }
   const at::Tensor all = staging_for(tensors[0], {count});
@@ -285,25 +298,9 @@ void Buffers::derive_result(const at::Tensor& tensor, std::function<at::Tensor()
     uses_.push_back({part, part, Footprint(part), Access::replace});
   // It stands for the tensor itself, which may have no entries.
   uses_.push_back({tensor, tensor, Footprint(std::as_bytes(std::span(tensor.unsafeGetTensorImpl(), 1))),
-                   Access::replace, std::nullopt, c10::Storage()});
+                   Access::replace, std::nullopt, Place(), c10::Storage()});
   results_ = {tensor};
   compute_result_ = std::move(compute);
-}
-
-std::vector<Output> Buffers::stretches_in_place(bool is_written) const {
-  std::vector<std::pair<int64_t, int64_t>> extents;
-  for (const Use& use : uses_) {
-    if (!use.is_staged() && use.is_written() == is_written && use.footprint.end() > use.footprint.start())
-      extents.emplace_back(use.footprint.start(), use.footprint.end());
-  }
-  std::ranges::sort(extents);
-  std::vector<Output> stretches;
-  for (size_t next = 0; next < extents.size();) {
-    auto [start, end] = extents[next];
-    for (; next < extents.size() && extents[next].first <= end; ++next) end = std::max(end, extents[next].second);
-    stretches.emplace_back(reinterpret_cast<std::byte*>(start), end - start);  // NOLINT(performance-no-int-to-ptr)
-  }
-  return stretches;
 }
 
 void Buffers::copy_in() const {
@@ -326,13 +323,24 @@ std::vector<c10::Storage> Buffers::take_storages() const {
   return storages;
 }
 
-void Buffers::write_back() const {
+void Buffers::write_back(const std::function<bool(Duration)>& gives_up) const {
+  for (const Use& use : uses_) {
+    if (use.access != Access::write && use.access != Access::update) continue;
+    TORCH_CHECK(use.staging.defined() ? fits_its_storage(use.tensor) : use.place.is_valid(), Place::kLoss);
+  }
   if (!mirror_) return has_staging_ ? copy_out() : void();
+  const BesideCaptures relaxed;
   mirror_->finish();
   if (std::ranges::none_of(uses_, [](const Use& use) { return use.staging.defined() && use.is_written(); })) return;
   const c10::StreamGuard guard(mirror_->idle_stream());
-  copy_out();
-  mirror_->idle_stream().synchronize();
+  const auto settle = [&] { return await_stream(guard.current_stream(), gives_up); };
+  try {
+    copy_out();
+  } catch (const std::exception&) {
+    settle();  // The kernels that it has begun still need the tensors.
+    throw;
+  }
+  TORCH_CHECK(settle(), mirror_->device(), " has not copied it within the timeout");
   if (!compute_result_) return;
   // These were allocated for that stream, which could otherwise reuse them while the caller's still needs them.
   for (const at::Tensor& part : {results_[0]._indices(), results_[0]._values()})

@@ -17,6 +17,11 @@ namespace taketurns::pytorch {
 
 using Tensors = std::vector<at::Tensor>;
 
+/// Every rank finds this of a call's results, so their group can go on.
+struct RanksDiffer : c10::Error {
+  using c10::Error::Error;
+};
+
 /// Contiguous tensors are used where they lie, and others through a copy on the same device. The group reaches a
 /// device's memory through a Mirror. It keeps them all alive. Its calls throw c10::Error for a tensor that is not
 /// supported.
@@ -33,6 +38,7 @@ class Buffers {
     Footprint footprint;
     Access access;
     std::optional<int> divisor{};
+    Place place = staging.defined() ? Place() : Place(tensor);
     mutable c10::Storage storage = tensor.storage();  // The program may give the tensor other data meanwhile.
   };
 
@@ -59,7 +65,7 @@ class Buffers {
   /// Call these after the others. An input that overlaps an output is copied, unless its byte `offset` is `in_place`.
   Input read(const at::Tensor& tensor, const std::byte* in_place = nullptr, size_t offset = 0);
   std::vector<Input> read(const Tensors& tensors);
-  /// For an input that the Group is given only later, and that therefore cannot take a detour.
+  /// For an input that the Group is given only later.
   Input copy_of(const at::Tensor& tensor);
 
   /// Makes the sparse `tensor` the only result, which write_back() fills with what `compute` makes of the outputs.
@@ -68,12 +74,11 @@ class Buffers {
   /// Null if all tensors are on the CPU.
   Mirror* mirror() const { return mirror_.get(); }
   const std::vector<Use>& uses() const { return uses_; }
-  /// The caller's memory that the Group writes, or else only reads. Tensors that touch make one stretch.
-  std::vector<Output> stretches_in_place(bool is_written) const;
   /// Fills the staging tensors from the caller's tensors, or tells the caller's stream to.
   void copy_in() const;
   /// Moves the results from the copies to the caller's tensors. On a device too, they are there when it returns.
-  void write_back() const;
+  /// Throws if a tensor has lost its memory. See await_stream() for `gives_up`.
+  void write_back(const std::function<bool(Duration)>& gives_up) const;
   /// Gives up the memory that the tensors had at the call. Call it once at most, after the call has ended.
   std::vector<c10::Storage> take_storages() const;
   bool has_staging() const { return has_staging_; }

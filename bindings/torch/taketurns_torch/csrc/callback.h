@@ -12,6 +12,7 @@
 
 namespace taketurns::pytorch {
 
+class SharedGroup;
 class Task;
 
 /// How often each function has been attached to a future, as one group counts it. Every call is thread-safe.
@@ -42,7 +43,9 @@ class Attachments {
 /// A work that a future waits for.
 struct Source {
   std::weak_ptr<Task> task;
+  std::weak_ptr<SharedGroup> group;
   std::shared_ptr<Attachments> attachments;  // Its group's.
+  std::string device;                        // Empty for the CPU.
   bool is_collective;
   uint64_t sequence;  // A collective's number in its group.
   std::shared_ptr<Attachments::Counts> to_this_work;

@@ -33,23 +33,7 @@ struct Copiers {
   std::unordered_map<c10::Device, std::unique_ptr<Copier>> by_device;
 };
 
-/// Futures take the pool's other streams for their callbacks, which may run long.
-c10::Stream side_stream(c10::Device device) {
-  return c10::impl::getDeviceGuardImpl(device.type())->getStreamFromGlobalPool(device, /*isHighPriority=*/true);
-}
-
 }  // namespace
-
-c10::Stream current_stream(c10::Device device) {
-  return c10::impl::getDeviceGuardImpl(device.type())->getStream(device);
-}
-
-c10::Event end_of(const c10::Stream& stream) {
-  const c10::DeviceGuard guard(stream.device());
-  c10::Event end(stream.device_type());
-  end.record(stream);
-  return end;
-}
 
 Copier& Copier::of(c10::Device device) {
   auto& copiers = per_process<Copiers>();
@@ -60,7 +44,7 @@ Copier& Copier::of(c10::Device device) {
 }
 
 Copier::Copier(c10::Device device)
-    : streams_{side_stream(device), side_stream(device)}, idle_stream_(side_stream(device)) {
+    : device_(device), streams_{pooled_stream(device), pooled_stream(device)}, idle_stream_(pooled_stream(device)) {
   std::thread(&Copier::serve, this).detach();
 }
 
@@ -75,15 +59,28 @@ void Copier::stop_all_at_exit() {
   });
 }
 
+c10::Stream Copier::idle_stream() {
+  std::unique_lock lock(mutex_);
+  c10::Stream stream = idle_stream_;
+  lock.unlock();
+  exchange_if_busy(stream);
+  lock.lock();
+  return idle_stream_ = stream;
+}
+
 void Copier::wake(Job& job) {
   const std::lock_guard lock(mutex_);
   if (woken_.try_emplace(job.number_, job.shared_from_this()).second) waking_.notify_one();
 }
 
-bool Copier::has_room(Direction direction) const { return in_flight_[direction] < kMaxBytesInFlight; }
+bool Copier::has_room(Direction direction, bool is_jobs_only) const {
+  return in_flight_[direction] < (is_jobs_only ? 2 : 1) * kMaxBytesInFlight;
+}
 
 void Copier::launch(Direction direction, std::span<std::byte> host, std::byte* home, c10::Event& end) {
+  const bool is_first = in_flight_[direction] == 0;
   in_flight_[direction] += std::max(host.size(), kLeastCopyBytes);
+  if (is_first) exchange_if_busy(streams_[direction]);
   const c10::StreamGuard guard(streams_[direction]);
   const auto view = [size = std::ssize(host)](std::byte* bytes, c10::Device place) {
     return at::for_blob(bytes, {&size, 1})
@@ -108,6 +105,7 @@ void Copier::serve() {
   prepare_to_throw();
   // Otherwise a poll could make CUDA set up its first device.
   c10::impl::getDeviceGuardImpl(device().type())->uncheckedSetDevice(device());
+  const BesideCaptures relaxed;
   const at::AutoDispatchBelowADInplaceOrView hidden;
   Jobs jobs;
   for (Time last_change = std::chrono::steady_clock::now();;) {

@@ -2,9 +2,6 @@
 // kind of device, and links to none.
 #pragma once
 
-#include <c10/core/Event.h>
-#include <c10/core/Stream.h>
-
 #include <array>
 #include <atomic>
 #include <map>
@@ -13,16 +10,12 @@
 #include <span>
 
 #include "base/steady_condition.h"
+#include "streams.h"
 
 namespace taketurns::pytorch {
 
-c10::Stream current_stream(c10::Device device);
-/// An event behind all that the stream has been given. Free it on the Copier's thread, if that can be: CUDA sets up the
-/// current device of any thread that does.
-c10::Event end_of(const c10::Stream& stream);
-
-/// Its streams never wait for another. So a caller's stream that is late holds up only its own calls, and a call that
-/// fails is soon rid of its copies. Events call nobody back, so the thread polls them.
+/// It makes its streams wait for no other. So a caller's stream that is late holds up only its own calls, and a call
+/// that fails is soon rid of its copies. Events call nobody back, so the thread polls them.
 class Copier {
  public:
   enum Direction : uint8_t { kToHost, kToDevice };
@@ -50,12 +43,14 @@ class Copier {
   /// Makes exit() stop all threads, before it runs what was registered earlier and unloads PyTorch's kernels.
   static void stop_all_at_exit();
 
-  c10::Device device() const { return idle_stream_.device(); }
-  const c10::Stream& idle_stream() const { return idle_stream_; }
+  c10::Device device() const { return device_; }
+  c10::Stream idle_stream();
   void wake(Job& job);
 
-  /// These three are for Job::advance(). Each launch must be noted as landed, even if it throws.
-  bool has_room(Direction direction) const;
+  /// The rest are for Job::advance(). Each launch must be noted as landed, even if it throws.
+  const c10::Stream& stream(Direction direction) const { return streams_[direction]; }
+  /// There is more for a job's only copy, so that a small call does not wait for all of another group's.
+  bool has_room(Direction direction, bool is_jobs_only) const;
   void launch(Direction direction, std::span<std::byte> host, std::byte* home, c10::Event& end);
   void note_landed(Direction direction, size_t size);
 
@@ -64,14 +59,15 @@ class Copier {
 
   void serve();
 
-  const std::array<c10::Stream, 2> streams_;
-  const c10::Stream idle_stream_;
+  const c10::Device device_;
+  std::array<c10::Stream, 2> streams_;  // Each changes only while nothing is in flight on it.
   std::array<size_t, 2> in_flight_{};
 
   std::mutex serving_;  // The thread holds it while it uses the device.
   std::mutex mutex_;
   SteadyCondition waking_;
   Jobs woken_;
+  c10::Stream idle_stream_;
 };
 
 }  // namespace taketurns::pytorch

@@ -3,6 +3,7 @@
 #include <ATen/ThreadLocalState.h>
 #include <c10/util/ScopeExit.h>
 #include <pybind11/stl.h>
+#include <taketurns_python/ctrl_c.h>
 #include <taketurns_python/daemons.h>
 
 #include "backward.h"
@@ -32,6 +33,27 @@ pybind11::object run_callback(Callback& callback, const pybind11::object& functi
   return python::call(function, future);
 }
 
+/// A callback has ended only once its kernels have run. Its results are then in place for every stream, as a call's.
+void await_kernels(const std::string& device, const std::vector<Source>& sources) {
+  const std::shared_ptr<SharedGroup> group = sources.empty() ? nullptr : sources.back().group.lock();
+  const Duration limit = group ? group->timeout() : kForever;
+  const auto gives_up = [&](Duration waited) {
+    if (waited > python::kSlice) raise_ctrl_c();
+    return waited > limit || (waited > kPatienceWithStreams && group && group->has_failed());
+  };
+  if (await_stream(current_stream(c10::Device(device)), gives_up)) return;
+  const std::string cause = c10::str(device, " has not run the kernels of a callback within the timeout");
+  group->abort(cause);
+  try {
+    C10_THROW_ERROR(DistBackendError, "taketurns: " + cause);
+  } catch (const c10::Error&) {
+    for (const Source& source : sources) {
+      if (const std::shared_ptr<Task> task = source.task.lock()) task->note_failure(std::current_exception());
+    }
+    throw;
+  }
+}
+
 void await_together(const std::vector<Source>& sources) {
   const pybind11::gil_scoped_release without_gil;
   for (const Source& source : sources) {
@@ -42,8 +64,7 @@ void await_together(const std::vector<Source>& sources) {
 
 void note_demand(const std::vector<Source>& sources) {
   for (const Source& source : sources) {
-    if (const std::shared_ptr<Task> task = source.task.lock(); task && task->is_held() && task->has_ended())
-      task->note_demand();
+    if (const std::shared_ptr<Task> task = source.task.lock(); task && task->has_ended()) task->let_go();
   }
 }
 
@@ -52,7 +73,7 @@ void await_source(const Source& source) {
   const std::shared_ptr<Task> task = source.task.lock();
   if (!task || task->queue() == Completer::current_queue()) Completer::make_way();
   follow_interrupts();
-  if (!task && can_run_handlers()) Hold::on_wait(nullptr);
+  if (!task) Hold::on_wait();
   if (task && !task->group().is_inherited()) {
     task->await_settled();
     task->note_wait();
@@ -96,7 +117,8 @@ pybind11::object wait_for_future(const pybind11::function& own_wait, const pybin
 
 void bind_futures(pybind11::module_& module) {
   pybind11::class_<Source>(module, "Source", pybind11::module_local())
-      .def_readonly("is_collective", &Source::is_collective);
+      .def_readonly("is_collective", &Source::is_collective)
+      .def_readonly("device", &Source::device);
   pybind11::class_<Callback>(module, "Callback", pybind11::module_local())
       .def(pybind11::init<std::string, const std::vector<Source>&>())
       .def("run", run_callback);
@@ -110,6 +132,8 @@ void bind_futures(pybind11::module_& module) {
     return python::apply(function, arguments);
   });
   module.def("call_noting_sources", call_noting_sources);
+  module.def("await_kernels", await_kernels, WithoutGil());
+  module.def("is_in_nested_pass", is_in_nested_pass);
   module.def("note_demand", note_demand);
   module.def("wait_for_future", wait_for_future);
 }

@@ -1,5 +1,7 @@
 #include "hold.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 
 #include "base/per_process.h"
@@ -9,21 +11,28 @@ namespace taketurns::pytorch {
 namespace {
 
 constexpr Duration kHoldCheck = std::chrono::microseconds(500);
-/// Ranks never call at quite the same moment, and a call that ends needs no copies. So none are made sooner than this.
-constexpr Duration kUsualSkew = std::chrono::milliseconds(100);
-/// A callback that is running already may be half way through a tensor. It may also need a lock that the handler's own
-/// thread holds, so the wait for it must have an end.
-constexpr Duration kPatienceWithCallbacks = std::chrono::seconds(5);
 
 struct Holds {
   std::mutex mutex;
   std::vector<Hold*> active;
   std::atomic<bool> has_any = false;
+  std::atomic<int> reminder = 0;  // Zero unless handlers are put off.
+  std::atomic<uint64_t> awaited_call = 0;
+  std::atomic<uint64_t> calls_of_callbacks = 0;
+  std::map<std::string, int> overtaking_calls;  // By the group's id. Only the main thread uses this.
 };
+
+/// A task that has ended gets its result now, or else it could while the handlers run.
+bool is_in_the_way(Task& task) {
+  if (!task.has_ended()) return task.is_collective() && (task.has_future() || !task.buffers().uses().empty());
+  if (!task.is_collective() && task.is_held()) return false;
+  task.write_back();
+  return task.has_future() && !task.is_held() && !task.is_finished();
+}
 
 }  // namespace
 
-Hold::Hold() {
+Hold::Hold(bool cuts_chains) : cuts_chains_(cuts_chains) {
   auto& holds = per_process<Holds>();
   const std::lock_guard lock(holds.mutex);
   holds.active.push_back(this);
@@ -31,67 +40,33 @@ Hold::Hold() {
 }
 
 bool Hold::is_ready_within(Duration limit) {
+  auto& holds = per_process<Holds>();
   for (const Time end = std::chrono::steady_clock::now() + limit;; std::this_thread::sleep_for(kHoldCheck)) {
-    const uint64_t calls = Task::last_number();
-    bool is_ready = true;
-    for (const auto& group : SharedGroup::all()) is_ready &= secure_collectives(*group);
-    is_ready &= secure_receives();
-    is_ready &= !awaits_callbacks_of_messages();
+    const uint64_t calls = holds.calls_of_callbacks;
+    obstacle_.reset();
+    find_obstacle(true);
+    // A late rank may need what the callback of a receive does, so those are held last.
+    const bool are_receives_held = !obstacle_ && secure_receives();
+    find_obstacle(false);
     // A callback may have started a call in a group that has been looked at, and returned since.
-    if (is_ready && (calls == Task::last_number() || !is_patient_with_callbacks())) return true;
+    if (are_receives_held && !obstacle_ && calls == holds.calls_of_callbacks) break;
     if (std::chrono::steady_clock::now() >= end) return false;
   }
-}
-
-bool Hold::take(const std::shared_ptr<Task>& task) {
-  if (!task->has_ended() && task->hold()) {
-    const std::lock_guard lock(per_process<Holds>().mutex);
-    held_.emplace(task->number(), task);
-  }
-  if (!task->has_ended()) return false;
-  // Its result goes in now, or else it could while the handlers run. A chain of callbacks need never end, though.
-  const bool may_start_a_callback =
-      (task->has_followers() || task->is_from_callback()) && callbacks_seen_ && !is_patient_with_callbacks();
-  if (!task->is_held() || (held_.contains(task->number()) && !may_start_a_callback)) task->return_to_tensors();
+  holds.reminder = 0;
+  overtaking_calls_ = std::exchange(holds.overtaking_calls, {});
+  const std::lock_guard lock(holds.mutex);
+  cuts_chains_ = false;
   return true;
 }
 
-bool Hold::is_patient_with_callbacks() {
-  const Time now = std::chrono::steady_clock::now();
-  if (!callbacks_seen_) callbacks_seen_ = now;
-  return now - *callbacks_seen_ < kPatienceWithCallbacks;
-}
-
-bool Hold::awaits_callbacks_of(Task& ended) {
-  if (!ended.has_future() || ended.has_slow_callbacks || ended.is_held() || ended.is_finished()) return false;
-  ended.has_slow_callbacks = !is_patient_with_callbacks();
-  return !ended.has_slow_callbacks;
-}
-
-bool Hold::awaits_callbacks_of_messages() {
-  bool has_callbacks = false;
+void Hold::find_obstacle(bool among_collectives) {
   for (const auto& group : SharedGroup::all()) {
-    for (const auto& task : group->backlog().unfinished())
-      has_callbacks |= !task->is_collective() && task->has_ended() && awaits_callbacks_of(*task);
-  }
-  return has_callbacks;
-}
-
-bool Hold::secure_collectives(SharedGroup& group) {
-  bool has_callbacks = false;
-  bool is_exposed = false;
-  for (const auto& task : group.backlog().unfinished()) {
-    if (!task->is_collective()) continue;
-    if (!take(task)) {
-      if (task->buffers().uses().empty() || is_on_detour(*task)) continue;
-      end_detour(*task);  // A call that shares some of its memory may have taken that back.
-      is_exposed |= task->number() <= last_call_ || task->is_from_callback();  // Other threads may call for ever.
-    } else {
-      has_callbacks |= awaits_callbacks_of(*task);
+    for (const auto& task : group->unfinished()) {
+      if (task->is_collective() != among_collectives || !is_ours(*task) || !is_in_the_way(*task)) continue;
+      if (!obstacle_ || task->number() < obstacle_->number()) obstacle_ = task;
+      break;
     }
   }
-  if (is_exposed && std::chrono::steady_clock::now() - start_ >= kUsualSkew) begin_detours(group);
-  return !is_exposed && !has_callbacks;
 }
 
 // A message that is copied later must not overwrite a newer one that has arrived in place. So the last comes first.
@@ -99,55 +74,83 @@ bool Hold::secure_receives() {
   Tasks posted;
   for (const auto& group : SharedGroup::all()) std::ranges::move(group->backlog().receives(), back_inserter(posted));
   std::ranges::sort(posted, {}, &Task::number);
-  std::erase_if(posted, [this](const auto& receive) { return take(receive); });
-  return std::all_of(posted.rbegin(), posted.rend(), [this](const auto& receive) {
-    return (receive->number() > last_call_ && !receive->is_from_callback()) || begin_detour(*receive);
+  std::erase_if(posted, [this](const auto& receive) {
+    if (!is_ours(*receive)) return true;
+    const bool is_new = !receive->has_ended() && receive->hold();
+    std::unique_lock lock(per_process<Holds>().mutex);
+    if (is_new) held_.push_back(receive);
+    if (!receive->has_ended()) return false;
+    const bool is_in_an_outer_hold = receive->is_held() && std::ranges::count(held_, receive) == 0;
+    lock.unlock();
+    if (!is_in_an_outer_hold) receive->return_to_tensors();
+    return true;
   });
+  return std::all_of(posted.rbegin(), posted.rend(), [](const auto& receive) { return begin_detour(*receive); });
 }
 
-std::map<uint64_t, std::shared_ptr<Task>> Hold::let_go() {
+Tasks Hold::let_go() {
   auto& holds = per_process<Holds>();
   std::unique_lock lock(holds.mutex);
   if (std::erase(holds.active, this) == 0) return {};  // It has ended, or a handler has forked.
   holds.has_any = !holds.active.empty();
   lock.unlock();
-  for (const auto& [call, task] : held_) task->let_go();
+  for (const auto& task : held_) task->let_go();
   return std::exchange(held_, {});
 }
 
-// A collective's return costs copies, and the next signal would undo it. So it stays on its detour until it has ended.
 void Hold::end() {
-  for (const auto& [call, task] : let_go()) {
-    if (task->is_receive() || task->has_ended()) task->return_to_tensors();
+  for (const auto& task : let_go()) task->return_to_tensors();
+}
+
+void Hold::put_off(int reminder) {
+  auto& holds = per_process<Holds>();
+  holds.reminder = reminder;
+  holds.awaited_call = obstacle();
+  if (obstacle_) obstacle_->release();  // Nobody may be waiting for it.
+  if (!obstacle_ || obstacle_->is_finished()) on_finish(obstacle());
+}
+
+// The first call takes effect at once, and the second ends a sleep.
+void Hold::on_finish(uint64_t call) {
+  const auto& holds = per_process<Holds>();
+  const int reminder = holds.reminder;
+  if (reminder == 0 || call != holds.awaited_call || interpreter_has_ended()) return;
+  PyErr_SetInterruptEx(reminder);
+  syscall(SYS_tgkill, getpid(), getpid(), reminder);
+}
+
+std::string Hold::label_collective(const SharedGroup& group) {
+  auto& holds = per_process<Holds>();
+  if ((holds.reminder == 0 && !holds.has_any) || !can_run_handlers()) return {};
+  if (holds.reminder != 0) ++holds.overtaking_calls[group.id()];
+  const std::lock_guard lock(holds.mutex);
+  for (const Hold* const hold : holds.active) {
+    if (hold->overtaking_calls_.contains(group.id()))
+      return c10::str("signal handler put off by ", hold->overtaking_calls_.at(group.id()), " calls");
   }
+  return {};
+}
+
+void Hold::on_call(const std::shared_ptr<Task>& task) {
+  auto& holds = per_process<Holds>();
+  if (!holds.has_any || !task->is_from_callback()) return;
+  const std::lock_guard lock(holds.mutex);
+  ++holds.calls_of_callbacks;
+  if (task->is_collective() && !holds.active.empty() && holds.active.back()->cuts_chains_ && task->hold())
+    holds.active.back()->held_.push_back(task);
 }
 
 // Any of the handlers' own waits may be for a rank that waits for an answer to its message. And any callback may be the
 // one to complete a program's own future.
-void Hold::on_wait(const Task* awaited) {
+void Hold::on_wait() {
   auto& holds = per_process<Holds>();
-  if (!holds.has_any) return;
-  const bool is_handlers = can_run_handlers();
+  if (!holds.has_any || !can_run_handlers()) return;
   Tasks followed;
   std::unique_lock lock(holds.mutex);
-  for (Hold* const hold : holds.active) {
-    if (!awaited || (awaited->number() <= hold->last_call_ && awaited->has_followers()))
-      hold->has_awaited_callbacks_ = true;
-    if (!is_handlers || (std::exchange(hold->has_waited_, true) && awaited)) continue;
-    for (const auto& [call, task] : hold->held_) {
-      if (task->has_followers() && (!awaited || task->is_receive())) followed.push_back(task);
-    }
-  }
+  for (const Hold* const hold : holds.active)
+    std::ranges::copy_if(hold->held_, back_inserter(followed), &Task::has_followers);
   lock.unlock();
   for (const auto& task : followed) task->let_go();
-}
-
-bool Hold::lets_callbacks_follow(const Task& task) {
-  auto& holds = per_process<Holds>();
-  const std::lock_guard lock(holds.mutex);
-  if (holds.active.empty()) return true;
-  const Hold& hold = *holds.active.back();
-  return hold.has_awaited_callbacks_ || (hold.has_waited_ && task.is_receive());
 }
 
 }  // namespace taketurns::pytorch

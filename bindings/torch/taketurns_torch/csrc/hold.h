@@ -1,49 +1,52 @@
-// Keeps the tensors of the calls that are under way as they are, while signal handlers run.
+// Keeps the tensors of this process's calls as they are, while signal handlers run.
 #pragma once
 
 #include "task.h"
 
 namespace taketurns::pytorch {
 
-/// A call whose data is moving needs no more of any program, so it is waited for. Any other may need this program to go
-/// on, so it is sent on a detour, where it goes on moving data. A task that is held stays there, and its future stays
-/// open, until the hold ends or the program asks for it.
+/// Handlers may run once no collective is pending and no callback is running. A posted receive may never end, so it is
+/// held instead: it goes on a detour, and its future stays open, until the hold ends or the program asks for it.
 ///
 /// Only the main thread makes holds, and they nest. These are called without the GIL.
 class Hold {
  public:
-  Hold();
+  /// A chain of callbacks need never end. To cut it, this holds the futures of the collectives that they start next.
+  explicit Hold(bool cuts_chains);
   Hold(const Hold&) = delete;
   ~Hold() { let_go(); }
 
   /// Returns whether the handlers may run. It polls, since the program is in no wait that Ctrl-C should abort.
   bool is_ready_within(Duration limit);
+  /// The number of the oldest call that was in the way, or zero. A message whose data is moving does not count, since
+  /// it needs nothing more of any program.
+  uint64_t obstacle() const { return obstacle_ ? obstacle_->number() : 0; }
   void end();
 
-  /// A wait may need what callbacks do. Call this before one, with null if it is not for any particular task.
-  static void on_wait(const Task* awaited);
-  /// Whether a callback that waits for this held task may go on, since one of those waits may need it.
-  static bool lets_callbacks_follow(const Task& task);
+  /// The handlers are put off, until a hold is ready. The main thread gets this signal once the obstacle has finished.
+  void put_off(int reminder);
+  static void on_finish(uint64_t call);
+  /// Call it for each collective. A handler whose rank has made some while it was put off has lost its place among
+  /// them, so its own get a label. The others get an empty one.
+  static std::string label_collective(const SharedGroup& group);
+  static void on_call(const std::shared_ptr<Task>& task);
+  /// A handler's wait may need what the callbacks of held tasks do. Call this before any wait.
+  static void on_wait();
 
  private:
-  bool secure_collectives(SharedGroup& group);
+  bool is_ours(const Task& task) const { return task.number() <= last_call_ || task.is_from_callback(); }
+  /// Looks at the collectives, or else at the messages.
+  void find_obstacle(bool among_collectives);
   bool secure_receives();
-  /// Holds a task, unless it has ended. Returns whether it has.
-  bool take(const std::shared_ptr<Task>& task);
-  /// Whether the callbacks of a task that has ended may be running, and are still worth waiting for.
-  bool awaits_callbacks_of(Task& ended);
-  bool awaits_callbacks_of_messages();
-  bool is_patient_with_callbacks();
   /// Returns the tasks that it held.
-  std::map<uint64_t, std::shared_ptr<Task>> let_go();
+  Tasks let_go();
 
-  const Time start_ = std::chrono::steady_clock::now();
-  const uint64_t last_call_ = Task::last_number();
-  std::optional<Time> callbacks_seen_;
+  const uint64_t last_call_ = Task::last_number();  // Other threads may call for ever.
+  std::shared_ptr<Task> obstacle_;
+  std::map<std::string, int> overtaking_calls_;
   // A lock of all holds guards these.
-  std::map<uint64_t, std::shared_ptr<Task>> held_;
-  bool has_waited_ = false;
-  bool has_awaited_callbacks_ = false;
+  bool cuts_chains_;
+  Tasks held_;
 };
 
 }  // namespace taketurns::pytorch

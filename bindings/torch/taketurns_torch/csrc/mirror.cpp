@@ -3,7 +3,8 @@
 #include <ATen/Context.h>
 
 #include <algorithm>
-#include <thread>
+
+#include "operations.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -11,7 +12,6 @@ namespace {
 /// Each copy costs some microseconds, so adjacent pieces are joined. But the first and the last overlap nothing.
 constexpr size_t kMaxJoinedBytes = 2 << 20;
 constexpr size_t kLeastCopies = 32;
-constexpr Duration kStreamCheck = std::chrono::microseconds(200);
 
 c10::DataPtr pinned_memory(c10::Device device, size_t size) {
   const c10::DeviceGuard guard(device);
@@ -27,15 +27,18 @@ c10::DataPtr pinned_memory(c10::Device device, size_t size) {
 
 }  // namespace
 
+std::string cause_of(const std::exception& error) {
+  const auto* const pytorchs = dynamic_cast<const c10::Error*>(&error);
+  return pytorchs != nullptr ? pytorchs->what_without_backtrace() : error.what();
+}
+
 Mirror::Mirror(c10::Device device)
     : copier_(Copier::of(device)), home_stream_(current_stream(device)), start_(device.type()) {}
 
 Output Mirror::add(const at::Tensor& tensor, bool is_read, bool is_written) {
   if (tensor.nbytes() == 0) return {};
-  auto* const home =
-      static_cast<std::byte*>(is_written ? tensor.mutable_data_ptr() : const_cast<void*>(tensor.const_data_ptr()));
-  Region region{pinned_memory(device(), tensor.nbytes()), home, tensor.nbytes(), is_read, is_written};
-  const Output bytes(static_cast<std::byte*>(region.memory.get()), region.size);
+  Region region{pinned_memory(device(), tensor.nbytes()), Place(tensor), is_read, is_written};
+  const Output bytes(static_cast<std::byte*>(region.memory.get()), tensor.nbytes());
   const std::lock_guard lock(mutex_);
   regions_.emplace(bytes.data(), std::move(region));
   size_ += bytes.size();
@@ -50,10 +53,10 @@ void Mirror::for_each_part(Input bytes, Action action) const {
        ++entry) {
     const auto& [start, region] = *entry;
     const std::byte* const first = std::max(start, bytes.data());
-    const std::byte* const last = std::min(start + region.size, end);
+    const std::byte* const last = std::min(start + region.home.size(), end);
     if (first < last)
-      action(region,
-             Piece{const_cast<std::byte*>(first), region.home + (first - start), static_cast<size_t>(last - first), 0});
+      action(region, Piece{const_cast<std::byte*>(first), region.home.bytes().data() + (first - start),
+                           static_cast<size_t>(last - first), 0});
   }
 }
 
@@ -63,9 +66,10 @@ const std::byte* Mirror::home_of(const std::byte* address) const {
   return address;
 }
 
-void Mirror::run(Operation last, std::function<void(const std::string&)> on_fault) {
+void Mirror::run(Operation last, Duration timeout, std::function<void(const std::string&)> on_fault) {
   const std::lock_guard lock(mutex_);
   operation_ = std::move(last);
+  timeout_ = timeout;
   on_fault_ = std::move(on_fault);
   copier_.wake(*this);
 }
@@ -130,22 +134,28 @@ bool Mirror::rests_within(Duration limit) const {
   return resting_.wait_for(lock, limit, [this] { return is_at_rest(); });
 }
 
+void Mirror::await_rest_after_an_abort() {
+  std::unique_lock lock(mutex_);
+  timeout_ = std::min(timeout_, kPatienceWithStreams);
+  resting_.wait(lock, [this] { return is_at_rest(); });
+}
+
 bool Mirror::advance() {
   const uint64_t before = loaded_;
   bool has_moved = false;
   try {
-    if (before == 0) {
-      if (!start_.query()) return false;
+    if (before == 0 && start_.query()) {
       start_ = c10::Event(device().type());
       loaded_ = 1;
     }
     for (const Direction direction : {Copier::kToHost, Copier::kToDevice}) {
       while (land(direction)) has_moved = true;
-      while (launch(direction)) has_moved = true;
+      while (loaded_ > 0 && has_passed_gate() && launch(direction)) has_moved = true;
     }
+    give_up_hanging_copies();
     if (loaded_ != before) operation_->resume();
   } catch (const std::exception& fault) {
-    note_fault(fault);
+    note_fault(cause_of(fault));
   }
   return has_moved || loaded_ != before;
 }
@@ -153,7 +163,7 @@ bool Mirror::advance() {
 bool Mirror::launch(Direction direction) {
   Way& way = ways_[direction];
   std::unique_lock lock(mutex_);
-  if (!copier_.has_room(direction) || !may_launch(direction)) return false;
+  if (!copier_.has_room(direction, way.in_flight == 0) || !may_launch(direction)) return false;
   Piece piece = way.due.front();
   way.due.pop_front();
   for (; !way.due.empty(); way.due.pop_front()) {
@@ -163,6 +173,7 @@ bool Mirror::launch(Direction direction) {
     if (!is_adjacent || piece.size + next.size > std::min(kMaxJoinedBytes, size_ / kLeastCopies)) break;
     piece = {piece.host, piece.home, piece.size + next.size, next.number};
   }
+  TORCH_CHECK(std::prev(regions_.upper_bound(piece.host))->second.home.is_valid(), Place::kLoss);
   ++way.in_flight;
   lock.unlock();
   // If this fails, the event is never recorded, and so counts as complete.
@@ -177,7 +188,7 @@ bool Mirror::land(Direction direction) {
   try {
     if (!way.flights.front().end.query()) return false;
   } catch (const std::exception& fault) {  // Such a device runs nothing any more.
-    note_fault(fault);
+    note_fault(cause_of(fault));
   }
   const Piece piece = way.flights.front().piece;
   way.flights.pop_front();
@@ -185,13 +196,37 @@ bool Mirror::land(Direction direction) {
   const std::lock_guard lock(mutex_);
   if (direction == Copier::kToHost && fault_.empty()) loaded_ = piece.number;
   --way.in_flight;
+  stuck_since_.reset();
   return true;
 }
 
-void Mirror::note_fault(const std::exception& fault) {
-  const auto* const error = dynamic_cast<const c10::Error*>(&fault);
-  const std::string text = c10::str("a copy between the host and ", device(),
-                                    " has failed: ", error != nullptr ? error->what_without_backtrace() : fault.what());
+// Another user of the Copier's stream may have given it a kernel that hangs. The copies can still run, so PyTorch's
+// usual means keep the caller's stream and the allocator behind them, and the pinned memory is never freed.
+void Mirror::give_up_hanging_copies() {
+  const Time now = std::chrono::steady_clock::now();
+  const std::lock_guard lock(mutex_);
+  const bool has_only_copies_left = !is_at_rest() && (is_stopped() || has_ended(*operation_));
+  stuck_since_ = has_only_copies_left ? std::optional(stuck_since_.value_or(now)) : std::nullopt;
+  if (!stuck_since_ || now - *stuck_since_ < (is_stopped() ? kPatienceWithStreams : timeout_)) return;
+  if (fault_.empty()) fault_ = c10::str("a copy between the host and ", device(), " has not run within the timeout");
+  for (const Direction direction : {Copier::kToHost, Copier::kToDevice}) {
+    const std::deque<Flight> flights = std::exchange(ways_[direction].flights, {});
+    ways_[direction].in_flight = 0;
+    for (const Flight& flight : flights) copier_.note_landed(direction, flight.piece.size);
+    if (flights.empty()) continue;
+    for (auto& [start, region] : regions_) std::ignore = region.memory.release_context();
+    if (direction == Copier::kToHost) continue;
+    flights.back().end.block(home_stream_);
+    for (const auto& [start, region] : regions_) {
+      if (region.home.is_valid())
+        c10::impl::getDeviceGuardImpl(device().type())
+            ->recordDataPtrOnStream(region.home.allocation(), copier_.stream(direction));
+    }
+  }
+}
+
+void Mirror::note_fault(const std::string& cause) {
+  const std::string text = c10::str("a copy between the host and ", device(), " has failed: ", cause);
   const std::lock_guard lock(mutex_);
   if (fault_.empty()) on_fault_(fault_ = text);
 }
@@ -204,18 +239,12 @@ void Mirror::finish() {
   if (!is_at_rest()) copier_.wake(*this);
   resting_.wait(lock, [this] { return is_at_rest(); });
   freed.swap(regions_);
-  TORCH_CHECK_WITH(DistBackendError, fault_.empty(), "taketurns: ", fault_);
+  TORCH_CHECK(fault_.empty(), fault_);
 }
 
-// A call that is still queued has asked for nothing, and would later read what a signal handler has written.
-bool Mirror::hold(bool may_have_stored) {
+bool Mirror::hold() {
   const std::lock_guard lock(mutex_);
-  for (const auto& [start, region] : regions_) {
-    if (region.is_read) load_once({static_cast<std::byte*>(region.memory.get()), region.home, region.size, 0});
-  }
-  if (!ways_[Copier::kToHost].due.empty()) copier_.wake(*this);
-  const auto is_idle = [](const Way& way) { return way.due.empty() && way.in_flight == 0; };
-  return is_held_ = is_held_ || (std::ranges::all_of(ways_, is_idle) && (may_have_stored || !has_stored_));
+  return is_held_ = is_held_ || !has_stored_;
 }
 
 void Mirror::let_go() {
@@ -223,12 +252,20 @@ void Mirror::let_go() {
   if (std::exchange(is_held_, false)) copier_.wake(*this);
 }
 
-void Mirror::await_current_stream() try {
-  const c10::DeviceGuard guard(device());
-  const c10::Event end = end_of(current_stream(device()));
-  while (!end.query() && !operation_->error()) std::this_thread::sleep_for(kStreamCheck);
+bool Mirror::has_passed_gate() {
+  const std::lock_guard lock(mutex_);
+  if (gate_ && gate_->query()) gate_.reset();
+  return !gate_;
+}
+
+void Mirror::follow_current_stream() try {
+  const c10::Stream stream = current_stream(device());
+  if (is_capturing(stream)) return;  // It runs none of those kernels.
+  c10::Event end = end_of(stream);
+  const std::lock_guard lock(mutex_);
+  gate_ = std::move(end);
 } catch (const std::exception& fault) {
-  note_fault(fault);
+  note_fault(cause_of(fault));
 }
 
 }  // namespace taketurns::pytorch

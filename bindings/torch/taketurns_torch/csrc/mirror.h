@@ -10,14 +10,18 @@
 
 #include "base/steady_condition.h"
 #include "copier.h"
+#include "place.h"
 
 namespace taketurns::pytorch {
+
+/// Without the backtrace that PyTorch adds.
+std::string cause_of(const std::exception& error);
 
 /// The group asks for each piece shortly before it reads it, and hands each over once it is final. The device's Copier
 /// moves them meanwhile, once the caller's stream has reached the call.
 ///
-/// It holds no tensor, so any thread may free it. Its owner must keep the tensors' memory until it is at rest. No
-/// stream can then be using that, so neither the allocator nor the caller's stream needs to be told of the copies.
+/// It holds no tensor, so any thread may free it. Its owner must keep the tensors' storages until it is at rest. No
+/// stream can then be using those, so the allocator and the caller's stream are told only of copies that hang.
 class Mirror final : public Staging, public Copier::Job {
  public:
   explicit Mirror(c10::Device device);
@@ -25,8 +29,7 @@ class Mirror final : public Staging, public Copier::Job {
   c10::Device device() const { return copier_.device(); }
   /// The stream that was the caller's at the call.
   const c10::Stream& home_stream() const { return home_stream_; }
-  /// A stream that is never busy for long.
-  const c10::Stream& idle_stream() const { return copier_.idle_stream(); }
+  c10::Stream idle_stream() const { return copier_.idle_stream(); }
 
   /// Returns the memory that stands for a contiguous tensor. Throws c10::OutOfMemoryError.
   Output add(const at::Tensor& tensor, bool is_read, bool is_written);
@@ -35,19 +38,20 @@ class Mirror final : public Staging, public Copier::Job {
   /// Call it when the caller's stream has been given all that must come before the copies.
   void mark_start() { start_ = end_of(home_stream_); }
   /// Begins to copy for the call that ends with this operation, unless that fails. It may report a fault of the device.
-  void run(Operation last, std::function<void(const std::string&)> on_fault);
+  /// Once the operation has ended, copies that stand still for the timeout are such a fault.
+  void run(Operation last, Duration timeout, std::function<void(const std::string&)> on_fault);
 
   /// Once the operation has ended, whether nothing more is copied.
   bool rests_within(Duration limit) const;
+  void await_rest_after_an_abort();
   /// Stores all results, even after a failure, and waits for that. Then it frees the pinned memory.
   void finish();
 
-  /// Loads all inputs, and stores nothing until let_go(). Returns false instead if a copy is due, or if one has been
-  /// made that may not.
-  bool hold(bool may_have_stored);
+  /// For a receive. It stores nothing until let_go(). Returns false instead if part of the message has come.
+  bool hold();
   void let_go();
-  /// Returns once the caller's stream has run all that it has been given, or the operation has failed.
-  void await_current_stream();
+  /// It stores nothing until this thread's stream has run all that it has been given.
+  void follow_current_stream();
 
   uint64_t load(Input bytes) override;
   uint64_t loaded() const override { return loaded_; }
@@ -58,8 +62,7 @@ class Mirror final : public Staging, public Copier::Job {
 
   struct Region {
     c10::DataPtr memory;
-    std::byte* home;
-    size_t size;
+    Place home;
     bool is_read;
     bool is_written;
   };
@@ -86,7 +89,9 @@ class Mirror final : public Staging, public Copier::Job {
   bool is_busy() const override;
   bool land(Direction direction);
   bool launch(Direction direction);
-  void note_fault(const std::exception& fault);
+  bool has_passed_gate();
+  void give_up_hanging_copies();
+  void note_fault(const std::string& cause);
   /// The rest need the mutex.
   template <class Action>
   void for_each_part(Input bytes, Action action) const;
@@ -110,6 +115,9 @@ class Mirror final : public Staging, public Copier::Job {
   std::optional<Operation> operation_;
   std::function<void(const std::string&)> on_fault_;
   std::string fault_;
+  Duration timeout_{};
+  std::optional<Time> stuck_since_;
+  std::optional<c10::Event> gate_;  // See follow_current_stream().
   bool has_stored_ = false;
   bool is_held_ = false;
   bool is_finishing_ = false;

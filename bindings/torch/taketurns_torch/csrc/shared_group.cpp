@@ -2,6 +2,7 @@
 
 #include <c10/util/ScopeExit.h>
 
+#include "base/despite_exceptions.h"
 #include "base/per_process.h"
 #include "completer.h"
 #include "task.h"
@@ -104,7 +105,7 @@ void SharedGroup::abort(const std::string& reason) {
   });
   if (last) last->wait_for(kForever);
   for (const auto& task : unfinished()) {
-    if (const Mirror* const mirror = task->buffers().mirror()) mirror->rests_within(kForever);
+    if (Mirror* const mirror = task->buffers().mirror()) mirror->await_rest_after_an_abort();
   }
 }
 
@@ -224,6 +225,19 @@ std::function<void()> SharedGroup::keep_last_calls() {
   };
 }
 
+void SharedGroup::write_back(const Buffers& buffers) try {
+  buffers.write_back([this](Duration waited) { return waited > timeout(); });
+} catch (const RanksDiffer&) {
+  throw;
+} catch (const std::exception& error) {
+  const std::string cause = cause_of(error);
+  std::unique_lock lock(mutex_);
+  lost_result_ = cause;
+  lock.unlock();
+  abort(cause);
+  C10_THROW_ERROR(DistBackendError, "taketurns: the call took effect, but its result is lost: " + cause);
+}
+
 void SharedGroup::note_doubt(const Operation& operation, const Buffers& buffers) {
   std::list<std::pair<Operation, Buffers>> one{{operation, buffers}};  // Copying a tensor can need the GIL.
   const std::lock_guard lock(tasks_mutex_);
@@ -238,13 +252,20 @@ void SharedGroup::settle_doubts() {
   const auto in_doubt = std::exchange(in_doubt_, {});
   tasks_lock.unlock();
   for (const auto& [operation, buffers] : in_doubt) {
-    if (operation.took_effect()) buffers.write_back();
+    if (!operation.took_effect()) continue;
+    // The program has gone on, and its kernels may be using the tensors. last_call_took_effect() reports an error.
+    despite_exceptions([&] {
+      if (const Mirror* const mirror = buffers.mirror())
+        await_stream(current_stream(mirror->device()), [this](Duration waited) { return waited > timeout(); });
+      write_back(buffers);
+    });
   }
 }
 
 bool SharedGroup::last_call_took_effect() const {
   const std::lock_guard lock(mutex_);
   if (!last_call_.operation || !last_call_.operation->took_effect()) return false;
+  if (!lost_result_.empty()) throw std::runtime_error("a result is lost: " + lost_result_);
   if (last_call_.is_in_backward && last_call_.operation->error())
     throw std::runtime_error("it was part of backward(); end each step with a collective of your own");
   return true;

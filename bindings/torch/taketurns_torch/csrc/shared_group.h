@@ -18,7 +18,7 @@
 namespace taketurns::pytorch {
 
 /// One process group. Every call here is thread-safe.
-class SharedGroup {
+class SharedGroup : public std::enable_shared_from_this<SharedGroup> {
  public:
   struct CallOptions {
     std::optional<Duration> timeout;  // In place of the group's.
@@ -86,6 +86,9 @@ class SharedGroup {
   static uint64_t calls_of_this_thread();
   /// The result makes every group forget the calls that this thread has made since. Call that with the GIL.
   static std::function<void()> keep_last_calls();
+  /// Writes the results of a call that has taken effect. If it cannot, this aborts the group and throws, since the
+  /// other ranks have gone on.
+  void write_back(const Buffers& buffers);
   /// A collective has failed, and its results are not in the caller's tensors. It may yet turn out to have taken
   /// effect.
   void note_doubt(const Operation& operation, const Buffers& buffers);
@@ -130,6 +133,7 @@ class SharedGroup {
   std::shared_ptr<Membership> membership_;
   CallOptions applied_;
   LastCall last_call_;
+  std::string lost_result_;  // Why write_back() has failed, if it has.
 
   mutable std::mutex tasks_mutex_;
   std::list<std::weak_ptr<Task>> with_replaced_data_;

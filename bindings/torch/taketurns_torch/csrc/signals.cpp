@@ -24,6 +24,19 @@ std::vector<std::function<void()>> aborts_for_unfinished() {
   return aborts;
 }
 
+double shortest_timeout() {
+  Duration shortest = kForever;
+  for (const auto& group : SharedGroup::all()) {
+    if (!group->has_failed()) shortest = std::min(shortest, group->timeout());
+  }
+  return to_seconds(shortest);
+}
+
+void await_collectives(SharedGroup& group) {
+  follow_interrupts();
+  for (const auto& task : group.backlog().unsettled_before(UINT64_MAX)) task->await_settled();
+}
+
 }  // namespace
 
 void bind_signals(pybind11::module_& module) {
@@ -35,11 +48,16 @@ void bind_signals(pybind11::module_& module) {
   module.attr("MIN_CTRL_C_GAP") = to_seconds(python::kMinCtrlCGap);
   module.def("keep_last_calls", SharedGroup::keep_last_calls, WithoutGil());
   pybind11::class_<Hold>(module, "Hold", pybind11::module_local())
-      .def(pybind11::init<>())
+      .def(pybind11::init<bool>())
       .def(
           "is_ready_within", [](Hold& hold, double seconds) { return hold.is_ready_within(from_seconds(seconds)); },
           WithoutGil())
+      .def("obstacle", &Hold::obstacle)
+      .def("put_off", &Hold::put_off, WithoutGil())
       .def("end", &Hold::end, WithoutGil());
+  module.def("last_call", Task::last_number);
+  module.def("await_collectives", await_collectives, WithoutGil());
+  module.def("shortest_timeout", shortest_timeout, WithoutGil());
   module.def("backlog_lookups", Backlog::lookups);
   module.def("call_before_calls", call_before_calls);
 }

@@ -68,10 +68,11 @@ class SparseSum {
 
   void make_room_for(size_t rank) {
     const Description& other = all_[rank];
-    TORCH_CHECK(other.shape() == own_.shape() && other.sparse_dimensions == own_.sparse_dimensions,
-                "taketurns:all_reduce: this rank's sparse tensor has the shape ", own_.shape(), " with ",
-                own_.sparse_dimensions, " sparse dimensions, and that of the group's rank ", rank, " has ",
-                other.shape(), " with ", other.sparse_dimensions);
+    if (other.shape() != own_.shape() || other.sparse_dimensions != own_.sparse_dimensions) {
+      throw RanksDiffer(c10::str("taketurns:all_reduce: this rank's sparse tensor has the shape ", own_.shape(),
+                                 " with ", own_.sparse_dimensions, " sparse dimensions, and that of the group's rank ",
+                                 rank, " has ", other.shape(), " with ", other.sparse_dimensions));
+    }
     std::vector<int64_t> value_shape = own_.shape().slice(own_.sparse_dimensions).vec();
     value_shape.insert(value_shape.begin(), other.entries);
     indices_.push_back(at::empty({own_.sparse_dimensions, other.entries}, at::kLong));

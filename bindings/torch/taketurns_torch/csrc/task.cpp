@@ -17,14 +17,9 @@ namespace taketurns::pytorch {
 namespace {
 
 constexpr Duration kCycleCheck = std::chrono::milliseconds(100);
-constexpr Duration kHeldCheck = std::chrono::milliseconds(5);
 
 std::atomic<uint64_t> tasks_made = 0;
 thread_local const Task* completing = nullptr;  // This thread is running its callbacks.
-
-bool is_in_background_callback() {
-  return (Callback::current() != nullptr || completing != nullptr) && !can_run_handlers();
-}
 
 }  // namespace
 
@@ -37,7 +32,7 @@ Task::Task(Kind kind, Operations operations, Buffers buffers, std::shared_ptr<Sh
       buffers_(std::move(buffers)),
       group_(std::move(group)) {
   if (buffers_.mirror() == nullptr) return;
-  buffers_.mirror()->run(operation(), [weak = std::weak_ptr(group_)](const std::string& fault) {
+  buffers_.mirror()->run(operation(), group_->timeout(), [weak = std::weak_ptr(group_)](const std::string& fault) {
     Completer::run(nullptr, [weak, fault] {
       if (const auto failed = weak.lock()) failed->abort(fault);
     });
@@ -54,13 +49,8 @@ bool Task::await_end(Duration limit, Operation::Counted counted) {
     if (limit == kForever && !is_collective()) sole.after_slice();
     return false;
   };
-  const Time start = std::chrono::steady_clock::now();
-  if (!is_in_background_callback()) Hold::on_wait(this);
-  if (!has_ended() && !group_->wait(ends_within, limit)) return false;
-  for (; holds_this_thread(); std::this_thread::sleep_for(kHeldCheck)) {
-    if (std::chrono::steady_clock::now() - start >= limit) return false;
-  }
-  return true;
+  Hold::on_wait();
+  return has_ended() || group_->wait(ends_within, limit);
 }
 
 void Task::note_wait() const {
@@ -119,7 +109,7 @@ bool Task::is_in_a_cycle() const {
 }
 
 bool Task::is_finished() {
-  if (!has_ended() || holds_this_thread()) return false;
+  if (!has_ended()) return false;
   advance();
   const std::lock_guard lock(mutex_);
   return is_finished_ || completing == this;
@@ -128,6 +118,11 @@ bool Task::is_finished() {
 std::exception_ptr Task::failure() const {
   const std::lock_guard lock(mutex_);
   return failure_;
+}
+
+void Task::note_failure(std::exception_ptr failure) {
+  const std::lock_guard lock(mutex_);
+  failure_ = std::move(failure);
 }
 
 c10::intrusive_ptr<c10::ivalue::Future> Task::future() {
@@ -189,10 +184,10 @@ void Task::after_end(Step step) {
 }
 
 void Task::settle() {
-  note_demand();
+  let_go();
   if (is_collective()) {
     for (const auto& earlier : group_->backlog().unsettled_before(number_)) {
-      if (pytorch::has_ended(earlier->operation()) && !earlier->is_held()) earlier->write_back();
+      if (pytorch::has_ended(earlier->operation())) earlier->write_back();
     }
   }
   write_back();
@@ -203,13 +198,10 @@ bool Task::hold() {
   return !is_held_.exchange(true);
 }
 
-bool Task::holds_this_thread() {
-  return is_in_background_callback() && is_held() && !Hold::lets_callbacks_follow(*this);
-}
-
 void Task::let_go() {
-  // A handler's kernels may not have run yet, and must not meet the result.
-  if (is_held() && buffers_.mirror() != nullptr && !group_->is_inherited()) buffers_.mirror()->await_current_stream();
+  if (!is_held() || group_->is_inherited()) return;
+  // A handler's kernels may not have run yet, and must not meet the message.
+  if (is_receive() && buffers_.mirror() != nullptr) buffers_.mirror()->follow_current_stream();
   std::unique_lock lock(mutex_);
   is_held_ = false;
   const std::vector<Step> steps = std::exchange(put_off_, {});
@@ -217,20 +209,15 @@ void Task::let_go() {
   for (const Step& step : steps) after_end(step);
 }
 
-void Task::note_demand() {
-  if (!is_held() || group_->is_inherited()) return;
-  if (is_collective()) std::ranges::for_each(group_->backlog().unsettled_before(number_), &Task::let_go);
-  let_go();
-}
-
 void Task::note_python_callback() {
   needs_python_ = true;
-  note_demand();
+  if (Callback::current() == nullptr) let_go();  // A handler may be about to wait for it by other means.
 }
 
 void Task::return_to_tensors() {
   let_go();
-  if (is_receive()) end_detours_over(buffers_, number_);
+  if (!is_receive()) return;
+  end_detours_over(buffers_, number_);
   end_detour(*this);
   if (pytorch::has_ended(operation())) write_back();
 }
@@ -248,16 +235,15 @@ void Task::check_success() const {
 
 void Task::write_back() {
   if (is_receive()) end_detours_over(buffers_, number_);
-  end_detour(*this);
+  if (is_receive()) end_detour(*this);
   std::call_once(written_back_, [this] {
     copies_end_within(kForever);
     try {
       if (keeps_results_ && operation().error()) group_->note_doubt(operation(), buffers_);
       check_success();
-      buffers_.write_back();
+      group_->write_back(buffers_);
     } catch (const std::exception&) {
-      const std::lock_guard lock(mutex_);
-      failure_ = std::current_exception();
+      note_failure(std::current_exception());
     }
   });
   group_->backlog().note_written_back(*this);
@@ -322,6 +308,7 @@ std::shared_ptr<Task> Task::obstacle() const {
 void Task::mark_finished() {
   if (std::exchange(is_finished_, true)) return;
   group_->backlog().note_finished(*this);
+  Hold::on_finish(number_);
   finishing_.notify_all();
 }
 

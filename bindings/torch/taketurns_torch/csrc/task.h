@@ -51,10 +51,13 @@ class Task : public std::enable_shared_from_this<Task> {
   void await_callbacks(const std::function<bool()>& is_over_soon) const;
   /// It counts as finished within its own callbacks.
   bool is_finished();
+  /// Puts its results into the caller's tensors. Call it once the task has ended.
+  void write_back();
   /// Frees the memory that the program has replaced during the call. That can run its finalizers, so settling must not.
   void free_replaced_data();
   /// Null unless it is settled and has failed.
   std::exception_ptr failure() const;
+  void note_failure(std::exception_ptr failure);
 
   c10::intrusive_ptr<c10::ivalue::Future> future();
   /// A future that knows of a device gives its callbacks streams, and makes its waits order the caller's after those.
@@ -72,8 +75,6 @@ class Task : public std::enable_shared_from_this<Task> {
   bool hold();
   bool is_held() const { return is_held_; }
   void let_go();
-  /// The program has asked for it, so this lets go of it and of the collectives that it is known to follow.
-  void note_demand();
   /// Lets go of it and ends its detour, or writes its results back if it has ended.
   void return_to_tensors();
 
@@ -85,8 +86,6 @@ class Task : public std::enable_shared_from_this<Task> {
   static bool is_running_callbacks();
   /// The Completer's queue for its future.
   const void* queue() const { return group_->queue_for(is_from_callback_ && is_collective()); }
-
-  bool has_slow_callbacks = false;  ///< A Hold has waited for them in vain. Only the main thread uses this.
 
  private:
   /// A method for a Completer, and its queue.
@@ -101,11 +100,8 @@ class Task : public std::enable_shared_from_this<Task> {
   bool await_end(Duration limit, Operation::Counted counted);
   /// Takes the step once the task has ended, and is not held.
   void after_end(Step step);
-  /// Whether this thread runs a callback, which must stand still while the task is held.
-  bool holds_this_thread();
   void settle();
   void check_success() const;
-  void write_back();
   void release_storages();
   /// Finishes a task that has ended, unless that needs a Completer.
   void advance();
