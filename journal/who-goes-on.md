@@ -15,6 +15,8 @@ Reading torchft showed a second fault: it calls `get_error()` before each commit
 
 ## The anchor
 
+The first choice below was wrong. The anchor is [now an option of the group](bugs/ranks-with-different-anchors-split-a-job.md).
+
 Paxos needs only that any two quorums share a rank. "Any voters that include the anchor" has that, so the rule is one line. The rest was in what surrounds it.
 
 | Question | Options | Choice |

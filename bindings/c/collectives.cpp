@@ -89,39 +89,18 @@ taketurns_result taketurns_group_abort(taketurns_group* group, const char* reaso
   return guarded([&] { required(group, "group")->group.abort(required(reason, "reason")); });
 }
 
-static taketurns_result shrink(taketurns_group* group, const int* excluded, size_t count, std::optional<int> anchor,
-                               taketurns_group** next) {
-  return create(next, [&] {
-    const std::span ranks(count > 0 ? required(excluded, "excluded") : nullptr, count);
-    return new taketurns_group{required(group, "group")->group.shrink({ranks.begin(), ranks.end()}, anchor)};
-  });
-}
-
-static taketurns_result grow(taketurns_group* group, int newcomers, double patience, std::optional<int> anchor,
-                             taketurns_group** next) {
-  return create(next, [&] {
-    return new taketurns_group{
-        required(group, "group")->group.grow(newcomers, seconds_argument(patience, "patience"), anchor)};
-  });
-}
-
 taketurns_result taketurns_group_shrink(taketurns_group* group, const int* excluded, size_t count,
                                         taketurns_group** next) {
-  return shrink(group, excluded, count, {}, next);
-}
-
-taketurns_result taketurns_group_shrink_with_anchor(taketurns_group* group, const int* excluded, size_t count,
-                                                    int anchor, taketurns_group** next) {
-  return shrink(group, excluded, count, anchor, next);
+  return create(next, [&] {
+    const std::span ranks(count > 0 ? required(excluded, "excluded") : nullptr, count);
+    return new taketurns_group{required(group, "group")->group.shrink({ranks.begin(), ranks.end()})};
+  });
 }
 
 taketurns_result taketurns_group_grow(taketurns_group* group, int newcomers, double patience, taketurns_group** next) {
-  return grow(group, newcomers, patience, {}, next);
-}
-
-taketurns_result taketurns_group_grow_with_anchor(taketurns_group* group, int newcomers, double patience, int anchor,
-                                                  taketurns_group** next) {
-  return grow(group, newcomers, patience, anchor, next);
+  return create(next, [&] {
+    return new taketurns_group{required(group, "group")->group.grow(newcomers, seconds_argument(patience, "patience"))};
+  });
 }
 
 taketurns_result taketurns_group_join_sized(size_t options_size, taketurns_group_endpoint* endpoint,

@@ -55,8 +55,9 @@ Communicator::Communicator(Environment& environment, const GroupOptions& options
         check_held_calls();
         continue_closing();
       }) {
-  submit(Planner(rank_, options.members).join(membership_.seats()),
-         {options.timeout, [](const std::optional<Error>&, int) {}});
+  Plan join = Planner(rank_, options.members).join(membership_.seats());
+  join.call.root = options.anchor.value_or(-1);
+  submit(std::move(join), {options.timeout, [](const std::optional<Error>&, int) {}});
 }
 
 void Communicator::submit(Plan plan, Completion completion, CallOrder::Id place) {
@@ -221,11 +222,11 @@ void Communicator::change(const ChangeOptions& options, std::function<void(const
   continue_ending_calls();
 }
 
-void Communicator::skip(std::optional<int> anchor, std::function<void(const Succession::Outcome&)> on_outcome,
+void Communicator::skip(std::function<void(const Succession::Outcome&)> on_outcome,
                         std::function<void()> on_joined_elsewhere) {
   if (outcome_) return on_outcome(*outcome_);
   on_skipped_ = std::move(on_outcome);
-  succession_.request_provisionally(anchor, [this, report = std::move(on_joined_elsewhere)] {
+  succession_.request_provisionally([this, report = std::move(on_joined_elsewhere)] {
     on_skipped_ = nullptr;
     report();
   });

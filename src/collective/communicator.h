@@ -60,8 +60,7 @@ class Communicator {
   void change(const ChangeOptions& options, std::function<void(const Succession::Outcome&)> on_outcome);
   /// The same after a failed join, unless another rank has joined. Then `on_joined_elsewhere` is called instead, and
   /// change() may follow.
-  void skip(std::optional<int> anchor, std::function<void(const Succession::Outcome&)> on_outcome,
-            std::function<void()> on_joined_elsewhere);
+  void skip(std::function<void(const Succession::Outcome&)> on_outcome, std::function<void()> on_joined_elsewhere);
   void give_up_change(const Error& error) { succession_.withdraw(error); }
   void give_up_on_newcomer(int rank);
   size_t applicants() const { return succession_.own_applicants(); }

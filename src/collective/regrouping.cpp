@@ -40,12 +40,12 @@ void Regrouping::review() {
   }
   Communicator& latest = generations_.back();
   if (latest.membership().has_joined()) {
-    is_probation_ ? change(&latest, {.anchor = anchor_}) : hand_over();
+    is_probation_ ? change(&latest, {}) : hand_over();
   } else if (const std::optional<Error>& failure = latest.membership().failure()) {
     if (environment_.transport.awake() >= last_try_) return end(*failure);
-    if (is_probation_) return change(&latest, {.anchor = anchor_});
+    if (is_probation_) return change(&latest, {});
     changing_ = &latest;
-    latest.skip(anchor_, std::bind_front(&Regrouping::on_outcome, this), [this] {
+    latest.skip(std::bind_front(&Regrouping::on_outcome, this), [this] {
       changing_ = nullptr;
       hand_over();
     });
@@ -75,7 +75,6 @@ void Regrouping::open(const Succession::Next& next) {
   }
   joined_.options = next.options;
   is_probation_ = next.charter.is_probation();
-  anchor_ = next.anchor;
   reports_.clear();
   joined_.communicator = &generations_.emplace_back(
       environment_, next.options,

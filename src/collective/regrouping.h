@@ -53,7 +53,6 @@ class Regrouping {
   std::optional<Succession::Outcome> outcome_;
   std::list<Communicator> generations_;
   std::optional<Welcomes> welcomes_;
-  std::optional<int> anchor_;  // In the latest generation.
   bool is_probation_ = false;  // As Charter::is_probation(), for the latest generation.
   Joined joined_{};
   std::vector<std::function<void()>> reports_;

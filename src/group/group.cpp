@@ -42,6 +42,7 @@ GroupOptions checked(GroupOptions options, const Address& own) {
   for (const std::string& member : options.member_names) options.members.push_back(collective::identity_of(member));
   require(!options.members.empty(), "a group needs at least one member");
   collective::check_rank(options.rank, static_cast<int>(options.members.size()), "rank");
+  if (options.anchor) collective::check_rank(*options.anchor, static_cast<int>(options.members.size()), "anchor");
   require(options.name.size() <= collective::kMaxGroupNameLength,
           fmt::format("a group's name may have {} bytes at most", collective::kMaxGroupNameLength));
   require(options.job_ranks.empty() || options.job_ranks.size() == options.members.size(),
@@ -142,8 +143,7 @@ class Group::Implementation {
     require(size + options.newcomers <= collective::kMaxRanksToChange,
             fmt::format("a group that shrinks or grows may have {} ranks at most", collective::kMaxRanksToChange));
     require(options.patience >= Duration(0), "the patience must not be negative");
-    if (options.anchor) collective::check_rank(*options.anchor, size, "anchor");
-    require(std::ranges::count(options.excluded, options.anchor) == 0, "the anchor cannot be excluded");
+    require(std::ranges::count(options.excluded, first_options.anchor) == 0, "the anchor cannot be excluded");
   }
 
   NextGroup begin_change(const ChangeOptions& options) {
@@ -364,14 +364,14 @@ bool Group::has_ended_calls(int rank) const { return implementation_->has_ended_
 void Group::end_collectives() { implementation_->end_collectives(); }
 Operation Group::end_calls() { return implementation_->start(Kind::send, std::mem_fn(&Communicator::end_calls)); }
 
-Group Group::shrink(std::vector<int> excluded, std::optional<int> anchor) {
+Group Group::shrink(std::vector<int> excluded) {
   require_may_block();
-  return begin_change({.excluded = std::move(excluded), .anchor = anchor}).get();
+  return begin_change({.excluded = std::move(excluded)}).get();
 }
 
-Group Group::grow(int newcomers, Duration patience, std::optional<int> anchor) {
+Group Group::grow(int newcomers, Duration patience) {
   require_may_block();
-  return begin_change({.newcomers = newcomers, .patience = patience, .anchor = anchor}).get();
+  return begin_change({.newcomers = newcomers, .patience = patience}).get();
 }
 
 Group Group::join(const GroupEndpoint& endpoint, GroupOptions options) {
@@ -383,6 +383,7 @@ NextGroup Group::begin_join(const GroupEndpoint& endpoint, GroupOptions options)
   require(!options.members.empty() || !options.member_names.empty(), "joining needs the address of some member");
   options.rank = 0;
   options.job_ranks.clear();
+  options.anchor.reset();
   options = checked(std::move(options), endpoint.address());
   require(options.members.front().port != 0, "every member needs a port");
   for (const std::string& member : options.member_names) endpoint.introduce(member);

@@ -30,9 +30,7 @@ void Agreement::request(const Request& request) {
   known_.ready.set(rank_);
   known_.excluded |= request.excluded;
   known_.progress.merge(request.progress);
-  own_anchor_ = request.anchor;
   if (request.is_provisional) return;
-  if (request.anchor) known_.anchors.set(*request.anchor);
   known_.asked.set(rank_);
   known_.wanted = std::min(known_.wanted, request.newcomers);
 }
@@ -63,22 +61,12 @@ void Agreement::set_applicants(const std::vector<Newcomer>& applicants) {
 // No side goes on without the anchor, so it need not heed those that have given it up.
 RankSet Agreement::present() const {
   RankSet gone = known_.dead | known_.excluded | lost_;
-  if (anchor() == rank_) gone.reset(rank_);
+  if (standing_.anchor == rank_) gone.reset(rank_);
   return all_ & ~(known_.left | gone);
 }
 
-std::optional<int> Agreement::anchor() const {
-  return own_anchor_ || known_.anchors.none() ? own_anchor_ : static_cast<int>(lowest_of(known_.anchors));
-}
-
-// A newcomer's program has no say.
-bool Agreement::differs_on_anchor() const {
-  if (!known_.asked[rank_] || standing_.on_probation[rank_]) return false;
-  return known_.anchors.count() > (own_anchor_ ? 1 : 0);
-}
-
 bool Agreement::is_quorum(const RankSet& ranks, const RankSet& discounted) const {
-  if (const std::optional<int> rank = anchor()) return ranks[*rank];
+  if (standing_.anchor) return ranks[*standing_.anchor];
   const RankSet electorate = (ranks | (all_ & ~discounted)) & ~standing_.on_probation;
   const size_t twice = 2 * (ranks & electorate).count();
   return twice > electorate.count() || (twice > 0 && twice == electorate.count() && ranks[lowest_of(electorate)]);
@@ -96,7 +84,6 @@ void Agreement::advance() {
   if (!known_.is_decided) {
     if (!present()[rank_]) return end(Status::excluded);
     if (!is_ready_) return;
-    if (differs_on_anchor()) return end(Status::other_anchor);
     // An excluded rank that still answers is about to leave.
     if (!is_quorum(present(), known_.left | known_.dead | (known_.excluded & ~lost_))) return end(Status::no_quorum);
     lowest_of(present()) == rank_ ? lead() : vote();
@@ -132,7 +119,7 @@ std::optional<Decision> Agreement::make_proposal() const {
   const size_t wanted = (present() & ~known_.asked).any() ? 0 : known_.wanted;
   if (late().any() || rechecking().any() || (!known_.is_impatient && newcomers.size() < wanted)) return std::nullopt;
   newcomers.resize(std::min<size_t>(newcomers.size(), wanted));
-  return Decision{without_cuts(present(), known_.cuts, standing_, anchor()), newcomers, known_.progress.held};
+  return Decision{without_cuts(present(), known_.cuts, standing_), newcomers, known_.progress.held};
 }
 
 // The ballot is the highest that this rank has heard of, so no vote breaks a promise.

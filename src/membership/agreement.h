@@ -13,11 +13,11 @@ namespace taketurns::collective {
 /// then share a rank. A rank votes only once it is ready, so the first phase also gathers how far the survivors have
 /// come.
 ///
-/// If the ranks name an anchor, any voters that include it are a quorum, and no others. Those share a rank too.
+/// If the group has an anchor, any voters that include it are a quorum, and no others. Those share a rank too.
 class Agreement {
  public:
   /// All but the first are final.
-  enum class Status : uint8_t { open, decided, excluded, no_quorum, other_anchor, withdrawn };
+  enum class Status : uint8_t { open, decided, excluded, no_quorum, withdrawn };
 
   struct Request {
     Progress progress;
@@ -29,7 +29,6 @@ class Agreement {
     /// followed by the program's own request.
     bool is_provisional = false;
     RankSet doubted;  // As in Knowledge.
-    std::optional<int> anchor;
   };
 
   Agreement(int rank, int size, Standing standing = {});
@@ -74,8 +73,6 @@ class Agreement {
   RankSet late() const { return present() & ~(known_.progress.passed > 0 ? known_.asked : known_.ready); }
   /// Those whose next step this rank waits for.
   RankSet awaited() const;
-  /// The one that this rank has named, or else one that it has heard of.
-  std::optional<int> anchor() const;
   /// Whether these would be a quorum if all the dead were cleared.
   bool may_be_quorum(const RankSet& ranks) const { return is_quorum(ranks, known_.left | known_.dead); }
 
@@ -83,7 +80,6 @@ class Agreement {
   bool is_quorum(const RankSet& ranks, const RankSet& discounted) const;
   bool has_quorum() const { return is_quorum(known_.voters, known_.left | known_.cleared); }
   bool has_all_votes() const { return known_.voters == present() && known_.votes == known_.voters; }
-  bool differs_on_anchor() const;
   void add_cuts(const RankSet& ranks, Cut::Kind kind);
   RankSet rechecking() const { return present() & known_.doubted & ~known_.rechecked; }
   void lead();
@@ -95,7 +91,6 @@ class Agreement {
   RankSet all_;
   Standing standing_;
   Knowledge known_;
-  std::optional<int> own_anchor_;
   RankSet lost_;
   RankSet cleared_;
   RankSet bypassed_;

@@ -40,6 +40,7 @@ Charter Charter::next(const Decision& decision) const {
   const bool only_confirms = is_probation() && decision.survivors.count() == members.size();
   Charter next{id, generation + (only_confirms ? 0 : 1), std::max<uint64_t>(decision.collectives, 1) - 1};
   for (const int rank : ranks_in(decision.survivors)) next.members.emplace_back(members[rank]).previous = rank;
+  if (anchor) next.anchor = (decision.survivors & first_ranks(*anchor)).count();
   for (const Newcomer& newcomer : decision.newcomers) {
     Member& member = next.members.emplace_back(Member{newcomer.profile, {}, next.generation, newcomer.ticket});
     if (is_wildcard(newcomer.profile.listed) && newcomer.sponsor < members.size()) {
@@ -60,6 +61,7 @@ GroupOptions Charter::options_for(int rank, GroupOptions options) const {
       std::ranges::any_of(members, [](const Member& member) { return !member.profile.name.empty(); });
   options.rank = rank;
   options.generation = generation;
+  options.anchor = anchor;
   options.all_listening = true;
   options.members.clear();
   options.member_names.clear();

@@ -24,6 +24,7 @@ struct Charter {
   uint64_t generation = 0;
   uint64_t collectives = 0;  // As GroupChange::collectives.
   std::vector<Member> members;
+  std::optional<uint32_t> anchor;
 
   // The rest does not travel.
   /// Members that gave the change up after they had been proposed, as far as this rank knows.
@@ -36,12 +37,15 @@ struct Charter {
   /// generation. It is changed again at once, and keeps its number unless that loses a rank.
   bool is_probation() const { return !members.empty() && members.front().previous && !members.back().previous; }
   Charter next(const Decision& decision) const;
-  /// Replaces the rank, the list and the generation in the options of the last generation, or of a newcomer.
+  /// Replaces the rank, the list, the generation and the anchor in the options of the last generation, or of a
+  /// newcomer.
   GroupOptions options_for(int rank, GroupOptions options) const;
 
   static void fields(auto& self, auto& codec) {
     codec(self.id, self.generation, self.collectives);
     code_list(codec, self.members, kMaxRanksToChange);
+    codec(self.anchor);
+    codec.require(!self.anchor || *self.anchor < self.members.size());
   }
 };
 

@@ -23,8 +23,7 @@ std::vector<Cut> lasting(std::vector<Cut> cuts, const Standing& standing) {
 
 }  // namespace
 
-RankSet without_cuts(const RankSet& voters, const std::vector<Cut>& cuts, const Standing& standing,
-                     std::optional<int> anchor) {
+RankSet without_cuts(const RankSet& voters, const std::vector<Cut>& cuts, const Standing& standing) {
   struct Party {
     RankSet opponents;
     int accusations = 0;
@@ -45,7 +44,7 @@ RankSet without_cuts(const RankSet& voters, const std::vector<Cut>& cuts, const 
   std::vector<int> order = ranks_in(voters & ~kept);
   std::ranges::sort(order, {}, [&](int rank) {
     const Party& party = parties.at(rank);
-    return std::tuple(rank != anchor, standing.newcomers[rank], opposing_hosts.at(host_of(rank)).size(),
+    return std::tuple(rank != standing.anchor, standing.newcomers[rank], opposing_hosts.at(host_of(rank)).size(),
                       party.opponents.count(), standing.admitted.empty() ? 0 : standing.admitted[rank],
                       standing.cut_before[rank], party.accusations, rank);
   });

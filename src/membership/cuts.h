@@ -12,12 +12,12 @@ struct Standing {
   RankSet cut_before;              // They had a cut in the last change too.
   std::vector<uint64_t> admitted;  // The generation that took each rank in. It may be empty.
   std::vector<Address> hosts;      // Each rank's, without a port. It may be empty.
+  std::optional<int> anchor;
 };
 
 /// Returns voters with no cut between them, to which no other could be added. It keeps the anchor, then members before
 /// newcomers, those whose hosts are cut from the fewest hosts, those with the fewest cuts, the longest members, those
 /// that had no cut before, and an accuser before the accused.
-RankSet without_cuts(const RankSet& voters, const std::vector<Cut>& cuts, const Standing& standing,
-                     std::optional<int> anchor = {});
+RankSet without_cuts(const RankSet& voters, const std::vector<Cut>& cuts, const Standing& standing);
 
 }  // namespace taketurns::collective

@@ -40,7 +40,6 @@ void code(auto& codec, auto& self) {
   }
   for (auto* list : {&self.applicants, &self.proposal.newcomers}) code_list(codec, *list, kMaxNewcomers);
   code_list(codec, self.cuts, kMaxCuts);
-  if (codec.has_more(self.anchors.any())) code_set(codec, self.anchors, self.size);
 }
 
 }  // namespace
@@ -91,7 +90,6 @@ void Knowledge::merge(const Knowledge& other) {
   for (const Cut& cut : other.cuts) add_cut(cut);
   doubted |= other.doubted;
   rechecked |= other.rechecked;
-  anchors |= other.anchors;
   if (is_decided) return;
 
   const std::pair stage(ballot, is_accepting());

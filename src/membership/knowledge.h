@@ -110,7 +110,6 @@ struct Knowledge {
   RankSet asked;              // Those of the ready whose requests are not provisional.
   RankSet doubted;            // These are on the hosts of a cut. No proposal is made until all have probed again,
   RankSet rechecked;          // as these have.
-  RankSet anchors;            // Programs have named these. More than one is their mistake.
 
   bool is_accepting() const { return ballot.round > 0 && proposed == ballot; }
   void add_applicant(const Newcomer& applicant);

@@ -20,7 +20,7 @@ constexpr Duration kTimeToClear = std::chrono::milliseconds(2500);
 constexpr size_t kMaxRunsOfRivals = 8;
 
 Standing standing_in(const Charter& charter) {
-  Standing standing{.cut_before = charter.cut_before};
+  Standing standing{.cut_before = charter.cut_before, .anchor = charter.anchor};
   for (const Charter::Member& member : charter.members) {
     const size_t rank = standing.admitted.size();
     standing.on_probation[rank] = charter.is_probation() && !member.previous;
@@ -47,7 +47,8 @@ Succession::Succession(Environment& environment, Membership& membership, const G
       roster_(membership.roster()),
       options_(options),
       callbacks_(std::move(callbacks)),
-      charter_(charter != nullptr ? *charter : Charter{.generation = options.generation.value_or(0)}),
+      charter_(charter != nullptr ? *charter
+                                  : Charter{.generation = options.generation.value_or(0), .anchor = options.anchor}),
       timer_(environment.transport, [this] { review(); }) {
   if (charter != nullptr) enter(charter->id);
   for (const Charter::Member& member : charter_.members) {
@@ -102,9 +103,9 @@ void Succession::request(const ChangeOptions& change) {
   on_change();
 }
 
-void Succession::request_provisionally(std::optional<int> anchor, std::function<void()> on_lapse) {
+void Succession::request_provisionally(std::function<void()> on_lapse) {
   on_lapse_ = std::move(on_lapse);
-  request({.anchor = anchor});
+  request({});
 }
 
 void Succession::stop_awaiting_newcomers() {
@@ -219,8 +220,7 @@ void Succession::tell_agreement() {
   if (const std::optional<Progress> progress = is_ready_ ? std::nullopt : callbacks_.own_progress()) {
     Agreement::Request request{.progress = *progress,
                                .newcomers = static_cast<uint32_t>(request_->newcomers),
-                               .is_provisional = on_lapse_ != nullptr,
-                               .anchor = request_->anchor};
+                               .is_provisional = on_lapse_ != nullptr};
     for (const int rank : request_->excluded) request.excluded.set(rank);
     if (const auto complete = ballots_->blame.accuse(membership_.complaints(), request)) {
       is_ready_ = true;
@@ -272,8 +272,6 @@ Succession::Next Succession::next() const {
   const auto survivors = static_cast<int>(decision.survivors.count());
   Next next{charter_.next(decision)};
   next.charter.predecessor = charter_.id;
-  if (const std::optional<int> anchor = ballots_->agreement.anchor(); anchor && decision.survivors[*anchor])
-    next.anchor = new_rank(*anchor);
   for (const int gone : ranks_in(decision.survivors & ballots_->agreement.knowledge().left))
     next.charter.absentees.push_back(new_rank(gone));
   for (const auto& [from, to, kind] : ballots_->agreement.knowledge().cuts) {
@@ -308,15 +306,7 @@ Error Succession::refusal() const {
                         roster_.name),
             {roster_.rank}};
   }
-  if (agreement.status() == Status::other_anchor) {
-    const std::optional<int> named = request_ ? request_->anchor : std::nullopt;
-    RankSet others = known.anchors;
-    if (named) others.reset(*named);
-    return {ErrorCode::incompatible,
-            fmt::format("all ranks must name the same anchor, but {} names {}, and another names {}", own,
-                        named ? membership_.name(*named) : "none", membership_.names(ranks_in(others)))};
-  }
-  if (const std::optional<int> anchor = agreement.anchor()) {
+  if (const std::optional<int> anchor = options_.anchor) {
     return {ErrorCode::no_quorum,
             fmt::format("{} cannot go on without the anchor, {}, which has failed, left or is out of reach", own,
                         membership_.name(*anchor)),

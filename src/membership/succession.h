@@ -22,7 +22,6 @@ class Succession {
     Charter charter;
     GroupOptions options;
     std::vector<Arrival> to_welcome;
-    std::optional<int> anchor;  // Its new rank.
   };
   using Outcome = std::variant<Next, Error>;
 
@@ -45,7 +44,7 @@ class Succession {
   void on_change();
   void request(const ChangeOptions& change);
   /// For a generation whose join has failed. If some rank has joined it, the request lapses and `on_lapse` is called.
-  void request_provisionally(std::optional<int> anchor, std::function<void()> on_lapse);
+  void request_provisionally(std::function<void()> on_lapse);
   /// A change that this rank has asked for goes ahead with the newcomers that it has.
   void stop_awaiting_newcomers();
   /// The next generation need not wait for the rank.

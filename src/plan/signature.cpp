@@ -29,7 +29,7 @@ std::string describe(const Signature& call) {
   const auto index = static_cast<size_t>(call.kind);
   if (call.version != Signature().version || index >= kNames.size()) return "a call of another version of Taketurns";
   const std::string_view name = kNames[index];
-  const std::string root = call.root < 0 ? "" : fmt::format(" with root {}", call.root);
+  const std::string root = call.root < 0 || call.kind == CallKind::join ? "" : fmt::format(" with root {}", call.root);
   switch (call.kind) {
     case CallKind::all_reduce:
     case CallKind::reduce:
@@ -59,6 +59,11 @@ std::string describe_mismatch(const Signature& own, const Signature& other, cons
   }
   if (!own.element.goes_with(other.element)) {
     return fmt::format("in {}, {} has {}, but {} has {}", call, self, own.element.name(), peer, other.element.name());
+  }
+  if (own.root != other.root) {
+    const auto anchor = [](int rank) { return rank < 0 ? "none" : fmt::format("rank {}", rank); };
+    return fmt::format("all ranks must name the same anchor, but {} names {}, and {} names {}", self, anchor(own.root),
+                       peer, anchor(other.root));
   }
   if (own.kind == CallKind::join) {
     return fmt::format("{} and {} disagree on {}", self, peer,

@@ -32,7 +32,7 @@ struct Signature {
   DataType type = DataType::uint8;
   Reduction reduction = Reduction::sum;
   uint8_t version = 13;
-  int32_t root = -1;
+  int32_t root = -1;      // When joining, the anchor.
   uint64_t size = 0;      // In bytes, if every rank knows it.
   uint64_t layout = 0;    // A hash of the blocks' sizes if every rank knows them, or of the placement when joining.
   uint64_t route = 0;     // A hash of the way that this rank has chosen for large data.

@@ -356,11 +356,12 @@ GroupOptions options_of(const std::vector<std::string>& members, const std::stri
 Holder<ClosableGroup> open_group(const GroupEndpoint& endpoint, int rank, const std::vector<std::string>& members,
                                  const std::string& name, double timeout, double silence, bool all_listening,
                                  bool trust_closed_ports, std::optional<uint64_t> generation,
-                                 std::optional<double> timeout_after_death) {
+                                 std::optional<double> timeout_after_death, std::optional<int> anchor) {
   GroupOptions options = options_of(members, name, timeout, silence, trust_closed_ports, timeout_after_death);
   options.rank = rank;
   options.all_listening = all_listening;
   options.generation = generation;
+  options.anchor = anchor;
   return Holder<ClosableGroup>(without_gil([&] { return new ClosableGroup(Group(endpoint, std::move(options))); }));
 }
 
@@ -389,8 +390,7 @@ Holder<ClosableGroup> join_group(const GroupEndpoint& endpoint,
 void bind_changes(py::class_<ClosableGroup, Holder<ClosableGroup>>& type) {
   const GroupOptions usual;
   const auto property = [&](const char* name, auto get, const char* help) {
-    type.def_property_readonly(
-        name, [get](const ClosableGroup& self) { return self.use(get); }, help);
+    type.def_property_readonly(name, [get](const ClosableGroup& self) { return self.use(get); }, help);
   };
   property("generation", std::mem_fn(&Group::generation), "It grows by one with each change.");
   property("newcomers_waiting", std::mem_fn(&Group::newcomers_waiting),
@@ -409,18 +409,17 @@ void bind_changes(py::class_<ClosableGroup, Holder<ClosableGroup>>& type) {
       "For each rank, its rank in the last generation, or None for a newcomer.");
   type.def(
           "shrink",
-          [](const ClosableGroup& self, const std::vector<int>& excluded, std::optional<int> anchor) {
-            return change(self, {.excluded = excluded, .anchor = anchor});
+          [](const ClosableGroup& self, const std::vector<int>& excluded) {
+            return change(self, {.excluded = excluded});
           },
-          "excluded"_a = py::tuple(), py::kw_only(), "anchor"_a = py::none(),
-          "Returns the next generation, without the ranks that have failed or are excluded. If all ranks name an "
-          "`anchor`, the side with that rank goes on, in place of the majority.")
+          "excluded"_a = py::tuple(),
+          "Returns the next generation, without the ranks that have failed or are excluded.")
       .def(
           "grow",
-          [](const ClosableGroup& self, int newcomers, std::optional<double> patience, std::optional<int> anchor) {
-            return change(self, {{}, newcomers, patience ? seconds_argument(*patience, "patience") : kForever, anchor});
+          [](const ClosableGroup& self, int newcomers, std::optional<double> patience) {
+            return change(self, {{}, newcomers, patience ? seconds_argument(*patience, "patience") : kForever});
           },
-          "newcomers"_a = 1, py::kw_only(), "patience"_a = py::none(), "anchor"_a = py::none(),
+          "newcomers"_a = 1, py::kw_only(), "patience"_a = py::none(),
           "As shrink(), and takes in processes that wait in join(). After `patience` it goes ahead with fewer.")
       .def_static("join", &join_group, "endpoint"_a, "members"_a, py::kw_only(), "name"_a = usual.name,
                   "timeout"_a = to_seconds(usual.timeout), "silence"_a = to_seconds(usual.silence),
@@ -465,7 +464,7 @@ void bind_groups(py::module_& module) {
   type.def(py::init(&open_group), "endpoint"_a, "rank"_a, "members"_a, by_name, "name"_a = usual.name,
            "timeout"_a = to_seconds(usual.timeout), "silence"_a = to_seconds(usual.silence),
            "all_listening"_a = usual.all_listening, "trust_closed_ports"_a = usual.trust_closed_ports,
-           "generation"_a = py::none(), "timeout_after_death"_a = py::none())
+           "generation"_a = py::none(), "timeout_after_death"_a = py::none(), "anchor"_a = py::none())
       .def_property_readonly("rank", [](const ClosableGroup& self) { return self.rank(); })
       .def_property_readonly("size", [](const ClosableGroup& self) { return self.size(); })
       .def_property_readonly(

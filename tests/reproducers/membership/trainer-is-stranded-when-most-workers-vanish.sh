@@ -1,7 +1,7 @@
 #!/bin/bash
 # A trainer broadcasts weights to three inference workers at another site, and those lose their hosts together, as spot
 # machines do. The trainer is healthy and holds the only weights that count, but no call lets it go on: `shrink` fails
-# with `no_quorum`, also when it names the lost ranks. It names itself as the anchor.
+# with `no_quorum`, also when it names the lost ranks. It is the group's anchor.
 # The control loses one worker of the three.
 . "$(dirname "$0")/../lib/sites.sh"
 two_sites 1 3 500e6 0.04
@@ -12,7 +12,7 @@ import numpy as np, taketurns
 rank, lost = int(os.environ["RANK"]), [3] if os.environ["CONTROL"] else [1, 2, 3]
 members = ["10.1.1.1:7000", *(f"10.2.{host}.2:7000" for host in (1, 2, 3))]
 endpoint = taketurns.GroupEndpoint(taketurns.Key.of_user(), members[rank])
-group = taketurns.Group(endpoint, rank, members, silence=3, timeout=20)
+group = taketurns.Group(endpoint, rank, members, silence=3, timeout=20, anchor=0)
 weights = np.ones(100_000, np.float32)
 group.broadcast(weights, root=0)
 time.sleep(0.5)
@@ -23,7 +23,7 @@ try:
     group.broadcast(weights, root=0)
 except (ConnectionError, TimeoutError):
     try:
-        group = group.shrink(lost, anchor=0)
+        group = group.shrink(lost)
         group.broadcast(weights, root=0)
     except taketurns.Error as error:
         print(f"rank {rank}: {error}")

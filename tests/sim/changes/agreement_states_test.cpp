@@ -25,8 +25,8 @@ class Enumeration {
   explicit Enumeration(const Limits& limits) : limits_(limits) {
     State first;
     for (int rank = 0; rank < kRanks; ++rank) {
-      Local local{rank, {rank, kRanks}};
-      local.agreement.request({.anchor = limits.anchor});
+      Local local{rank, {rank, kRanks, {.anchor = limits.anchor}}};
+      local.agreement.request({});
       local.agreement.hear({.size = kRanks, .ready = first_ranks(kRanks)});
       first.ranks[rank] = number_of(local);
     }

@@ -239,7 +239,6 @@ TEST(Knowledge, TheLargestFitsInOneMessage) {
                           std::vector(kMaxCuts, Cut{kMaxRanksToChange - 1, kMaxRanksToChange - 1}),
                           every_other,
                           every_other,
-                          every_other,
                           every_other};
   EXPECT_LT(encode(largest).size(), MessagePipe::kMaxMessageSize - 100);
   EXPECT_TRUE(parse_knowledge(encode(largest)) == largest);

@@ -7,8 +7,7 @@ namespace {
 TEST(Anchor, OnlyItsSideOfAPartitionGoesOn) {
   for (const bool tcp_passes : {true, false}) {
     for (const std::set<int>& side : {std::set{3}, {1, 3}, {0, 1, 2, 3}}) {
-      ElasticJob job(5, 1, ElasticJob::kSilence, tcp_passes);
-      job.anchor = [](int) { return 3; };
+      ElasticJob job(5, 1, ElasticJob::kSilence, tcp_passes, {.anchor = 3});
       job.pass(1s);
       job.separate(side);
       job.pass(8s);
@@ -19,8 +18,7 @@ TEST(Anchor, OnlyItsSideOfAPartitionGoesOn) {
 }
 
 TEST(Anchor, NobodyGoesOnAfterItsDeath) {
-  ElasticJob job(4);
-  job.anchor = [](int) { return 2; };
+  ElasticJob job(4, 1, ElasticJob::kSilence, true, {.anchor = 2});
   job.pass(1s);
   job.kill(2);
   job.pass(3s);
@@ -28,8 +26,7 @@ TEST(Anchor, NobodyGoesOnAfterItsDeath) {
 }
 
 TEST(Anchor, ItGoesOnAlthoughTheOthersHaveTakenItForDead) {
-  ElasticJob job(3, 1, ElasticJob::kSilence, false);
-  job.anchor = [](int) { return 2; };
+  ElasticJob job(3, 1, ElasticJob::kSilence, false, {.anchor = 2});
   job.delay = [](int host) { return host == 2 ? 6s : 0s; };
   job.pass(1s);
   job.separate({2});
@@ -41,8 +38,7 @@ TEST(Anchor, ItGoesOnAlthoughTheOthersHaveTakenItForDead) {
 
 TEST(Anchor, ItStaysIfItCannotReachOneOtherRank) {
   for (const int anchor : {1, 2}) {
-    ElasticJob job(4);
-    job.anchor = [=](int) { return anchor; };
+    ElasticJob job(4, 1, ElasticJob::kSilence, true, {.anchor = anchor});
     job.pass(1s);
     job.is_cut = [](int from, int to) { return std::minmax(from, to) == std::minmax(1, 2); };
     job.pass(15s);
@@ -50,23 +46,46 @@ TEST(Anchor, ItStaysIfItCannotReachOneOtherRank) {
   }
 }
 
-TEST(Anchor, ARankThatNamesNoneOrAnotherIsTold) {
+// Otherwise each side of a later partition could follow its own.
+TEST(Anchor, RanksThatDifferInItFailTheJoin) {
   for (const std::optional<int> other : {std::optional<int>(), std::optional(2)}) {
-    ElasticJob job(4);
-    job.anchor = [=](int host) { return host == 2 ? other : 0; };
+    SimulatedJob job(6, 1, {.timeout = kTimeout, .anchor = 0});
+    job.opens_at_start = false;
+    job.start(2);
+    GroupOptions options = job.options();
+    options.anchor = other;
+    job.hosts[2].run([&] { job.process(2).open(options); });
+    job.barrier();
     job.pass(1s);
-    job.kill(3);
-    job.pass(3s);
-    EXPECT_EQ(check_record(job.careers), "");
-    expect_error(job, 2, ErrorCode::incompatible, "the same anchor");
+    for (int rank = 0; rank < job.size(); ++rank) {
+      EXPECT_THAT(job.error_of(rank), HasSubstr("must name the same anchor")) << rank;
+      std::optional<Succession::Outcome> outcome;
+      job.hosts[rank].run([&] { job.process(rank).communicator->change({}, [&](const auto& end) { outcome = end; }); });
+      job.pass(100ms);
+      EXPECT_TRUE(std::holds_alternative<Error>(outcome.value())) << rank;
+    }
   }
 }
 
-// Their programs name none, and they are the majority.
+// Its first number is then another's, and the last to arrive is told of it only by the members.
+TEST(Anchor, StaysOneProcessWhileRanksAreRenumbered) {
+  ElasticJob job(5, 1, ElasticJob::kSilence, true, {.anchor = 2});
+  job.pass(1s);
+  job.kill(0);
+  job.pass(3s);
+  job.join(0, 4);
+  job.pass(3s);
+  expect_one_group(job, all_but(5, {}));
+  job.separate({2});
+  job.pass(8s);
+  expect_one_group(job, {2});
+  for (const int host : {0, 1, 3, 4}) expect_error(job, host, ErrorCode::no_quorum, "the anchor, rank 1");
+}
+
+// They are the majority.
 TEST(Anchor, NewcomersDoNotGoOnWithoutItAtAnyMomentOfTheirArrival) {
   for (Duration moment = 0us; moment < 1500us; moment += 30us) {
-    ElasticJob job(5);
-    job.anchor = [](int) { return 1; };
+    ElasticJob job(5, 1, ElasticJob::kSilence, true, {.anchor = 1});
     job.takes_newcomers = false;
     job.pass(1s);
     for (const int host : {2, 3, 4}) job.kill(host);

@@ -73,6 +73,7 @@ struct Conditions {
   int nics = 1;
   int ranks_per_name = 0;  // With this, the ranks are listed by name, so many under each.
   SimulatedSites sites;
+  std::optional<int> anchor;  // It is taken modulo the size.
 };
 
 class ElasticJob : public SimulatedJob {
@@ -81,8 +82,11 @@ class ElasticJob : public SimulatedJob {
 
   explicit ElasticJob(int size, uint64_t seed = 1, Duration silence = kSilence, bool tcp_passes = true,
                       const Conditions& cluster = {})
-      : SimulatedJob(size, seed, {.timeout = 5 * silence, .silence = silence}, tcp_passes, 0, cluster.nics,
-                     cluster.sites),
+      : SimulatedJob(size, seed,
+                     {.timeout = 5 * silence,
+                      .silence = silence,
+                      .anchor = cluster.anchor ? std::optional(*cluster.anchor % size) : std::nullopt},
+                     tcp_passes, 0, cluster.nics, cluster.sites),
         latest_(size) {
     if (const int each = cluster.ranks_per_name; each > 0) {
       for (int host = 0; host < size; ++host) {
@@ -155,8 +159,6 @@ class ElasticJob : public SimulatedJob {
   Duration pause = 100ms;
   /// How long a process takes to ask for the next generation.
   std::function<Duration(int host)> delay = [](int) { return 0s; };
-  /// The host whose process each one names as the anchor.
-  std::function<std::optional<int>(int host)> anchor = [](int) { return std::nullopt; };
   /// It may ask for a change in place of a process's next sum.
   std::function<std::optional<ChangeOptions>(int host, const Stay&)> wish = [](int, const Stay&) {
     return std::nullopt;
@@ -234,11 +236,7 @@ class ElasticJob : public SimulatedJob {
       ++stay().applied;
     }
 
-    void change(ChangeOptions options) {
-      if (const std::optional<int> host = job_.anchor(career_.host)) {
-        const std::vector<Address>& members = stay().members;
-        options.anchor = std::ranges::find(members, job_.hosts[*host].address()) - members.begin();
-      }
+    void change(const ChangeOptions& options) {
       later(job_.delay(career_.host), [=, this] { regroup().change(group_, options); });
     }
 

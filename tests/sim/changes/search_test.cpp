@@ -54,10 +54,10 @@ class Storm {
         only_kills_(only_kills),
         is_harsh_(is_harsh),
         job(2 + pick(random_.chance(0.2) ? 14 : 6), seed, ElasticJob::kSilence, only_kills || random_.chance(0.8),
-            is_harsh ? Conditions{2, 1 + static_cast<int>(seed % 3)} : Conditions{.sites = sites}) {
+            is_harsh ? Conditions{2, 1 + static_cast<int>(seed % 3)}
+                     : Conditions{.sites = sites, .anchor = has_anchor ? std::optional<int>(seed) : std::nullopt}) {
     job.count = random_.chance(0.2) ? 20'000 : 16;
     job.pause = 200ms;
-    if (has_anchor) job.anchor = [host = static_cast<int>(seed % job.size())](int) { return host; };
     job.pass(1s);
     if (is_harsh) damage_the_cluster(job, random_.branch("cluster"));
     if (is_harsh && !only_kills && random_.chance(0.25)) put_proxies_between(job);
@@ -93,7 +93,7 @@ class Storm {
     const Duration length = random_.up_to(7s);
     const int kind = only_kills_ ? 0 : pick(is_harsh_ ? 7 : 4);
     if (kind == 0) {
-      if (job.anchor(host) == host) return;
+      if (job.options().anchor == host) return;
       note(fmt::format("kill {}", host));
       job.kill(host);
     } else if (kind == 1) {
@@ -208,7 +208,7 @@ TEST_P(ChangeSearch, AnAnchorOutlastsEveryStormAndIsInEveryGeneration) {
     const ElasticJob& job = storm.job;
     SCOPED_TRACE(fmt::format("seed {}, loss {}, TCP {}\n{}", seed, job.loss, job.tcp.passes, storm.history()));
     EXPECT_EQ(check_record(job.careers), "");
-    const int anchor = job.anchor(0).value();
+    const int anchor = job.options().anchor.value();
     EXPECT_THAT(job.working(), testing::Contains(anchor));
     for (const Career& career : job.careers) {
       EXPECT_FALSE(career.host == anchor && career.error);

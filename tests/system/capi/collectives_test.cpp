@@ -149,22 +149,6 @@ TEST_F(CCollectives, ACallThatIsRefusedInACallbackThatRunsAtOnceStartsNothing) {
   ASSERT_OK(taketurns_operation_wait(receiving, INFINITY));
 }
 
-TEST_F(CCollectives, AChangeTakesAnAnchor) {
-  on_both_ranks([&](int32_t rank, taketurns_group* group) {
-    Owned<taketurns_group, taketurns_group_free> next;
-    ASSERT_OK(taketurns_barrier(group, nullptr));
-    ASSERT_THAT(taketurns_group_shrink_with_anchor(group, &rank, 1, rank, &next),
-                FailsWith(TAKETURNS_INVALID_ARGUMENT, "the anchor cannot be excluded"));
-    ASSERT_THAT(taketurns_group_grow_with_anchor(group, 1, 0, 2, &next),
-                FailsWith(TAKETURNS_INVALID_ARGUMENT, "anchor"));
-    if (rank == 0) {
-      ASSERT_THAT(taketurns_group_shrink(group, nullptr, 0, &next), FailsWith(TAKETURNS_INCOMPATIBLE, "same anchor"));
-    } else {
-      ASSERT_OK(taketurns_group_shrink_with_anchor(group, nullptr, 0, 1, &next));
-    }
-  });
-}
-
 TEST_F(CCollectives, AGroupShrinksAndTakesTheExcludedRankInAgain) {
   char address[TAKETURNS_ADDRESS_SIZE];
   ASSERT_OK(taketurns_group_endpoint_address(endpoints_[1], address));

@@ -2,8 +2,8 @@
 
 import functools
 import math
-from ctypes import POINTER, byref, c_bool, c_char_p, c_double, c_int, c_size_t, c_uint64, c_void_p
-from typing import Self
+from ctypes import POINTER, byref, c_bool, c_char_p, c_double, c_int, c_size_t, c_uint64, c_void_p, pointer
+from typing import Any, Self
 
 import numpy as np
 from c_interface import SUM, Blocks, GroupEndpoint, GroupOptions, call, create, library, size_of, struct
@@ -35,7 +35,7 @@ class Operation:
         return answer.value
 
 
-def opened(how: str, endpoint: GroupEndpoint, rank: int, members: list[str], **limits: float) -> c_void_p:
+def opened(how: str, endpoint: GroupEndpoint, rank: int, members: list[str], **limits: Any) -> c_void_p:
     addresses = (c_char_p * len(members))(*(member.encode() for member in members))
     options = GroupOptions(rank, len(members), addresses, **limits)
     return create(f"group_{how}_sized", size_of(options), endpoint.handle, byref(options))
@@ -63,16 +63,12 @@ class Generation:
     def abort(self, reason: str) -> None:
         call("group_abort", self.handle, reason.encode())
 
-    def shrink(self, excluded: list[int], anchor: int | None) -> "Generation":
-        return self.change("group_shrink", anchor, (c_int * len(excluded))(*excluded), c_size_t(len(excluded)))
+    def shrink(self, excluded: list[int]) -> "Generation":
+        ranks = (c_int * len(excluded))(*excluded)
+        return Generation(create("group_shrink", self.handle, ranks, c_size_t(len(excluded))))
 
-    def grow(self, newcomers: int, patience: float, anchor: int | None) -> "Generation":
-        return self.change("group_grow", anchor, newcomers, c_double(patience))
-
-    def change(self, name: str, anchor: int | None, *arguments: object) -> "Generation":
-        if anchor is None:
-            return Generation(create(name, self.handle, *arguments))
-        return Generation(create(f"{name}_with_anchor", self.handle, *arguments, anchor))
+    def grow(self, newcomers: int, patience: float) -> "Generation":
+        return Generation(create("group_grow", self.handle, newcomers, c_double(patience)))
 
     @property
     def newcomers_waiting(self) -> int:
@@ -96,8 +92,9 @@ class Generation:
 
 
 class Group(Generation):
-    def __init__(self, endpoint: GroupEndpoint, rank: int, members: list[str], **limits: float) -> None:
-        super().__init__(opened("open", endpoint, rank, members, **limits))
+    def __init__(self, endpoint: GroupEndpoint, rank: int, members: list[str], anchor: int | None, **limits: float) -> None:
+        named = None if anchor is None else pointer(c_int(anchor))
+        super().__init__(opened("open", endpoint, rank, members, anchor=named, **limits))
 
     @staticmethod
     def join(endpoint: GroupEndpoint, members: list[str], **limits: float) -> Generation:

@@ -97,12 +97,12 @@ def next_generation(group: Group) -> Group | None:
         if False in [call.wait() for call in calls]:
             if is_ordered("wait"):
                 wait_for(lambda: is_ordered("go"), math.inf)
-            following = group.shrink(excluded, anchor=anchor)
+            following = group.shrink(excluded)
             break
         show_progress(folder, process, place(group))
         if newcomers := int(calls[-1].waiting[0]):
             (folder / "growing").touch()
-            following = group.grow(min(newcomers, 8), patience=0.2, anchor=anchor)
+            following = group.grow(min(newcomers, 8), patience=0.2)
         time.sleep(0.002)
     for call in calls:
         call.note(call.operation.took_effect)
@@ -122,7 +122,7 @@ def take_part(group: Group | None) -> None:
 def main() -> None:
     founders, options = plan["founders"], plan["options"]
     endpoint = GroupEndpoint(Key.from_file(plan["key"]), plan["address"], lanes=plan["lanes"], mtu=1500)
-    group = Group(endpoint, process, founders, **options) if process < len(founders) else None
+    group = Group(endpoint, process, founders, anchor=anchor, **options) if process < len(founders) else None
     while True:
         try:
             take_part(group or Group.join(endpoint, plan["others"], **options))

@@ -10,10 +10,10 @@ import taketurns
 
 VICTIM = """
 import pickle, sys, taketurns
-key, others = pickle.load(sys.stdin.buffer)
+key, others, anchor = pickle.load(sys.stdin.buffer)
 endpoint = taketurns.GroupEndpoint(key, "127.0.0.1:0")
 print(endpoint.address, flush=True)
-group = taketurns.Group(endpoint, 0, [endpoint.address, *others], silence=2)
+group = taketurns.Group(endpoint, 0, [endpoint.address, *others], silence=2, anchor=anchor)
 group.barrier()
 sys.stdin.read()
 try:
@@ -35,16 +35,21 @@ def size_by_sum(group):
 
 
 @pytest.fixture
-def job():
+def anchor():
+    return None
+
+
+@pytest.fixture
+def job(anchor):
     """Rank 0 is a process of its own."""
     key = taketurns.Key.generate()
     endpoints = [taketurns.GroupEndpoint(key, "127.0.0.1:0", shards=1) for _ in range(2)]
     others = [endpoint.address for endpoint in endpoints]
     with subprocess.Popen([sys.executable, "-c", VICTIM], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as victim:
-        pickle.dump((key, others), victim.stdin)
+        pickle.dump((key, others, anchor), victim.stdin)
         victim.stdin.flush()
         members = [victim.stdout.readline().decode().strip(), *others]
-        groups = [taketurns.Group(each, rank, members, silence=2) for rank, each in enumerate(endpoints, 1)]
+        groups = [taketurns.Group(endpoints[rank - 1], rank, members, silence=2, anchor=anchor) for rank in (1, 2)]
         on_all(groups, taketurns.Group.barrier)
         yield key, others, victim, groups
         victim.kill()
@@ -81,12 +86,13 @@ def test_a_rank_that_was_stopped_is_told_that_it_is_excluded(job):
     assert on_all(groups, size_by_sum) == [{2}] * 2
 
 
+@pytest.mark.parametrize("anchor", [0])
 def test_only_the_anchors_side_goes_on(job):
     _, _, victim, groups = job
     victim.send_signal(signal.SIGSTOP)
     for group in groups:
         with pytest.raises(taketurns.NoQuorumError, match="without the anchor, rank 0"):
-            group.shrink(anchor=0)
+            group.shrink()
 
 
 def test_a_signal_ends_the_wait_for_a_group_to_grow(job):
