@@ -105,7 +105,7 @@ void OutputClaim::drop() {
   start_.reset();
   write_ = {};
   if (file_.stamp().size == 0) return;
-  file_.truncate(0);
+  file_.write(0, std::vector<std::byte>(file_.stamp().size));  // Not every sandbox can shorten a file.
   file_.sync();
 }
 

@@ -16,7 +16,7 @@ constexpr char kAttribute[] = "user.taketurns.unfinished";
 // read-only since it was opened has that permission back for a moment.
 bool remove_attribute(int descriptor) {
   if (::fremovexattr(descriptor, kAttribute) == 0) return true;
-  struct stat status {};
+  struct stat status{};
   if (errno != EACCES || ::fstat(descriptor, &status) != 0 || ::fchmod(descriptor, status.st_mode | S_IWUSR) != 0) {
     return false;
   }
@@ -46,7 +46,12 @@ uint64_t OutputMark::renew() {
 void OutputMark::remove() {
   if (token_ == 0) return;
   const DiskCall call("unmark", file_.name());
-  if (!remove_attribute(file_.descriptor()) && errno != ENODATA) {
+  const uint64_t none = 0;
+  const auto clear = [&] {
+    return note_if_unavailable("fremovexattr", "the output keeps an empty attribute") &&
+           ::fsetxattr(file_.descriptor(), kAttribute, &none, sizeof none, 0) == 0;
+  };
+  if (!remove_attribute(file_.descriptor()) && errno != ENODATA && !clear()) {
     throw errno_error(fmt::format("cannot remove the attribute {} of {}", kAttribute, file_.name()),
                       ErrorCode::storage);
   }
