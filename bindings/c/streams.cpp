@@ -164,6 +164,14 @@ taketurns_result taketurns_sender_seek(taketurns_sender* sender, taketurns_curso
   return guarded([&] { stream_of(sender).seek(from_c(place)); });
 }
 
+taketurns_result taketurns_sender_show_source(taketurns_sender* sender, const void* bytes, size_t size,
+                                              uint64_t* digest) {
+  return guarded([&] {
+    required(digest, "digest");
+    *digest = stream_of(sender).show_source(*digest, bytes_at(bytes, size));
+  });
+}
+
 taketurns_result taketurns_sender_abort(taketurns_sender* sender, const char* reason) {
   return guarded([&] { stream_of(sender).abort(required(reason, "reason")); });
 }

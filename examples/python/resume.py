@@ -21,7 +21,7 @@ def run(folder: Path, lines: list[bytes]) -> None:
 
         digest = 0
         for line in lines[: sender.queued.messages]:  # Without this, send() is refused.
-            digest = here.extend_digest(digest, line)
+            digest = sender.show_source(digest, line)
         if digest != sender.queued.digest:
             print("the source has changed")
             return

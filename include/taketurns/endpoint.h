@@ -96,6 +96,8 @@ class Sender : public StreamHandle {
   /// Once a call has reported a request, it stays until it is answered. If the stream fails meanwhile, seek() throws.
   std::optional<Cursor> seek_request() const;
   void seek(const Cursor& place);
+  /// As SendStream::show_source(). The endpoint goes on working meanwhile.
+  uint64_t show_source(uint64_t digest, std::span<const std::byte> bytes);
 
  private:
   friend class Endpoint;

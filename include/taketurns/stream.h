@@ -37,6 +37,7 @@ struct Cursor {
   bool ended = false;   ///< Past the stream's end, which counts as one last, empty message.
   /// In a received message's end: which opening of the durable receiver issued it. A receiver that resumes beyond its
   /// last commit thereby knows its state for its own. Without it the stream resumes, but forgets its earlier commits.
+  /// It also records the `source_version`, for a job that restarts with no state folder.
   uint64_t issuer : 56 = 0;
 
   /// The issuer is no part of the place, so comparisons and structured bindings leave it out.
@@ -155,18 +156,19 @@ struct StreamOptions {
   /// otherwise fails with Error(fenced). With this at either end, it needs none.
   bool accepts_new_peer = false;
   /// How often the launcher has restarted or replaced this end's process, and the peer's, from zero. A higher attempt
-  /// takes over. Give both, so that an end which has lost its state still refuses the peer's earlier attempts.
+  /// takes over. Give both, so that an end which has lost its state still refuses the peer's earlier attempts. An
+  /// end that is frozen for longer than its `timeout`, and over 3.25 s, fails with Error(fenced).
   std::optional<uint32_t> attempt;
   std::optional<uint32_t> peer_attempt;
   /// In place of those two: a folder that exists, and that all hosts of both ends share. Each opening takes the next
-  /// attempt there and ends all earlier ones, even if they reach each other and no successor.
+  /// attempt there and ends all earlier ones before it returns, even if they reach each other and no successor.
   std::string attempts_folder;
   /// Names the receiving worker, as no other is named. Ends that differ in this never attach.
   std::string receiver_name;
   /// Lets a durable sender resume or seek without reading the earlier part of its source. Give any text that changes
   /// whenever that part may have, such as a run's ID. Both ends save the stream's first, and a later sender with
   /// another or none fails with Error(diverged). To add one to a stream that has begun, show the source as well, or set
-  /// `checks_source`, until a message has been acknowledged. See SendStream::send().
+  /// `checks_source`, until a message has been acknowledged.
   std::string source_version;
   /// Lets a durable receiver do without `resume_from`. It then gets a message again if it crashes before the commit,
   /// and even an acknowledged one if both ends' state folders are restored or lost.
@@ -239,10 +241,8 @@ class SendStream : public Stream {
   /// owner, which it does by the time that the message is acknowledged, a seek is requested or the stream fails.
   /// After a restart, messages that the receiver already has are checked against its digest and not sent again.
   ///
-  /// A sender that resumes or seeks past the stream's first byte must show that its source still has the earlier ones.
-  /// Either it has a `source_version`, or it passes those bytes in order to its endpoint's extend_digest(), after the
-  /// opening or the request, and once for each open sender that awaits the same bytes. Until then send(), finish() and
-  /// seek() throw Error(invalid_argument).
+  /// A sender that resumes or seeks past the stream's first byte needs a `source_version`, or else show_source(). Until
+  /// then send(), finish(), seek() and a Sender's waits for an acknowledgement throw Error(invalid_argument).
   virtual void send(Payload message) = 0;
   /// Queues the stream's end, unless that is queued already.
   virtual void finish() = 0;
@@ -270,6 +270,10 @@ class SendStream : public Stream {
   /// Answers the request with the source's own cursor for that position. A different digest fails the stream as
   /// diverged. If the receiver has moved meanwhile, another request follows.
   virtual void seek(const Cursor& place) = 0;
+  /// Shows that the source still has the bytes before queued(), or before seek_request(). Pass them in order, after the
+  /// opening or the request, in pieces of any size. Give a `digest` of zero with the first, and with each other what
+  /// the last call returned. That is the Cursor::digest of the bytes so far.
+  virtual uint64_t show_source(uint64_t digest, std::span<const std::byte> /*bytes*/) { return digest; }
 };
 
 class ReceiveStream : public Stream {

@@ -155,8 +155,7 @@ typedef struct taketurns_cursor {
   uint8_t issuer[7];  ///< Which opening of a receiver issued it. Save it with the rest, but do not compare it.
 } taketurns_cursor;
 
-/// A cursor's digest continued over `bytes`. It starts at zero. A sender that resumes or seeks without a
-/// `source_version` must first pass the earlier part of its source through this.
+/// A cursor's digest continued over `bytes`. It starts at zero.
 taketurns_result taketurns_extend_digest(taketurns_endpoint* endpoint, const void* bytes, size_t size,
                                          uint64_t* digest);
 
@@ -221,6 +220,10 @@ taketurns_result taketurns_sender_acknowledged(const taketurns_sender* sender, t
 /// Gives the receiver's position after TAKETURNS_SEEK_REQUESTED. Answer with the source's own cursor for that position.
 taketurns_result taketurns_sender_seek_request(const taketurns_sender* sender, taketurns_cursor* place);
 taketurns_result taketurns_sender_seek(taketurns_sender* sender, taketurns_cursor place);
+/// A sender that resumes or seeks without a `source_version` must first be shown the earlier part of its source, in
+/// order. `digest` starts at zero, and is continued over `bytes`. See SendStream::show_source() in stream.h.
+taketurns_result taketurns_sender_show_source(taketurns_sender* sender, const void* bytes, size_t size,
+                                              uint64_t* digest);
 taketurns_result taketurns_sender_abort(taketurns_sender* sender, const char* reason);
 void taketurns_sender_free(taketurns_sender* sender);
 
@@ -397,6 +400,7 @@ typedef struct taketurns_group_options {
   bool ignore_closed_ports;    ///< Turns GroupOptions::trust_closed_ports off.
   const uint64_t* generation;  ///< NULL for none.
   double timeout_after_death;
+  const int* anchor;  ///< NULL for none.
 } taketurns_group_options;
 
 typedef struct taketurns_group taketurns_group;
@@ -411,11 +415,6 @@ void taketurns_group_free(taketurns_group* group);
 taketurns_result taketurns_group_shrink(taketurns_group* group, const int* excluded, size_t count,
                                         taketurns_group** next);
 taketurns_result taketurns_group_grow(taketurns_group* group, int newcomers, double patience, taketurns_group** next);
-/// With these, the side that has the rank `anchor` goes on, and no other. See ChangeOptions::anchor.
-taketurns_result taketurns_group_shrink_with_anchor(taketurns_group* group, const int* excluded, size_t count,
-                                                    int anchor, taketurns_group** next);
-taketurns_result taketurns_group_grow_with_anchor(taketurns_group* group, int newcomers, double patience, int anchor,
-                                                  taketurns_group** next);
 /// The options list any of the group's members, of which one is enough.
 taketurns_result taketurns_group_join_sized(size_t options_size, taketurns_group_endpoint* endpoint,
                                             const taketurns_group_options* options, taketurns_group** group);

@@ -30,15 +30,18 @@ void SimulatedDisk::write(const std::string& file, size_t offset, std::vector<st
   if (pending_.size() == 1) queue_.schedule(*this, done);
 }
 
-void SimulatedDisk::take_attempt(const std::string& own, const std::string& peer, Taken report) {
-  if (!attempts_) throw Error(ErrorCode::storage, "this disk shares no folder");
-  const Attempts taken{(*attempts_)[own]++, std::max((*attempts_)[peer], 1U) - 1};
-  queue_.after(options_.min_sync_time, [dispatch = dispatch_, report, taken] { dispatch([=] { report({}, taken); }); });
-}
-
-void SimulatedDisk::check_attempt(const std::string& own, uint32_t attempt, Report report) {
+// The work is done at once, so an opening has its attempt when it returns.
+void SimulatedDisk::run(Urgency urgency, Work work, Report report) {
+  if (queue_.now() < shared_hung_until_) {
+    return queue_.after(shared_hung_until_ - queue_.now(),
+                        [=, this] { dispatch_([=, this] { run(urgency, work, report); }); });
+  }
   std::optional<Error> error;
-  if (attempts_->at(own) > attempt + 1) error.emplace(ErrorCode::fenced, "a later attempt of this end has been opened");
+  try {
+    work(shared_view_);
+  } catch (const Error& failure) {
+    error = failure;
+  }
   queue_.after(options_.min_sync_time, [dispatch = dispatch_, report, error] { dispatch([=] { report(error); }); });
 }
 

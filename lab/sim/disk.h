@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "platform/platform.h"
 #include "sim/event_queue.h"
+#include "sim/shared_files.h"
 
 namespace taketurns::sim {
 
@@ -18,6 +19,7 @@ struct DiskOptions {
 
 class SimulatedDisk : public Disk, private SharedFolders, private Timer {
  public:
+  using Report = Disk::Report;
   using Files = std::map<std::string, std::vector<std::byte>>;
   /// Runs a report on the process that wrote, when that process can run.
   using Dispatch = std::function<void(std::function<void()>)>;
@@ -32,8 +34,9 @@ class SimulatedDisk : public Disk, private SharedFolders, private Timer {
   uint64_t folder() const override { return folder_; }
   Duration uptime() const override;
   SharedFolders& shared_folders() override { return *this; }
-  /// Disks that are given the same counts of attempts share their folders.
-  void share(std::shared_ptr<std::map<std::string, uint32_t>> attempts) { attempts_ = std::move(attempts); }
+  SharedView& shared_view() { return shared_view_; }
+  /// No work on the shared folders that is given from now on begins before `time`.
+  void hang_shared_until(Time time) { shared_hung_until_ = time; }
   /// The time since boot leaves out a pause of this length, as a hypervisor can make it do.
   void hide_time(Duration time) { uptime_offset_ -= time; }
   /// The host's clocks jump. Only a reboot can set them back.
@@ -78,8 +81,7 @@ class SimulatedDisk : public Disk, private SharedFolders, private Timer {
     Report report;
   };
 
-  void take_attempt(const std::string& own, const std::string& peer, Taken report) override;
-  void check_attempt(const std::string& own, uint32_t attempt, Report report) override;
+  void run(Urgency urgency, Work work, Report report) override;
   void fire() override;
   void reboot();
   void write_to_cache(PendingWrite& write);
@@ -96,7 +98,8 @@ class SimulatedDisk : public Disk, private SharedFolders, private Timer {
   Duration uptime_offset_{};
   uint64_t lock_;
   uint64_t folder_ = lock_;
-  std::shared_ptr<std::map<std::string, uint32_t>> attempts_;
+  SharedView shared_view_;
+  Time shared_hung_until_;
   Files cached_;
   Files durable_;
   std::deque<PendingWrite> pending_;

@@ -14,7 +14,6 @@
 #include "context/send_task.h"
 #include "context/shared_state.h"
 #include "context/spare_tasks.h"
-#include "durable/source_checks.h"
 #include "platform/event_log.h"
 #include "platform/meter.h"
 #include "platform/timed_disk.h"
@@ -94,7 +93,6 @@ struct Context {
   std::map<std::string, InboxTable*, std::less<>> early_offers;
   ClosedReceivers closed_receivers;
   DeclaredWaits waits;
-  const std::shared_ptr<SourceChecks> source_checks = std::make_shared<SourceChecks>();
 };
 
 }  // namespace taketurns

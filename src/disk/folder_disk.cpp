@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/real_now.h"
-#include "disk/attempt_files.h"
+#include "disk/storage_error.h"
 #include "durable/digest.h"
 #include "os/background_thread.h"
 
@@ -19,17 +19,6 @@ constexpr Duration kClosingTimeout = std::chrono::seconds(3);
 // A read is waited for in steps. One that lasts far longer shows that the process was frozen, which does not count.
 constexpr Duration kWaitStep = std::chrono::milliseconds(100);
 
-std::optional<Error> storage_error(const std::exception_ptr& failure) {
-  try {
-    if (failure) std::rethrow_exception(failure);
-    return std::nullopt;
-  } catch (const Error& error) {
-    return Error(error.code() == ErrorCode::fenced ? error.code() : ErrorCode::storage, error.what());
-  } catch (const std::exception& error) {
-    return Error(ErrorCode::storage, error.what());
-  }
-}
-
 uint64_t name_of(uint64_t seed, const std::array<uint64_t, 2>& numbers) {
   return extend_crc(seed, std::as_bytes(std::span(numbers))) | 1;
 }
@@ -40,8 +29,7 @@ struct FolderDisk::Job {
   std::string file;
   size_t offset = 0;
   std::vector<std::byte> bytes;
-  Report report;                      // This is empty for a read.
-  std::function<void()> shared_work;  // This takes the place of the write, if the file is a shared folder.
+  Report report;  // This is empty for a read.
   Time started;
   bool done = false;
   std::exception_ptr failure;
@@ -102,7 +90,6 @@ class FolderDisk::Queue {
 
   void run(Job& job) noexcept {
     try {
-      if (job.shared_work) return job.shared_work();
       job.report ? folder->write(job.file, job.offset, job.bytes) : void(job.bytes = folder->read(job.file));
     } catch (...) {
       job.failure = std::current_exception();
@@ -113,12 +100,14 @@ class FolderDisk::Queue {
 FolderDisk::FolderDisk(std::filesystem::path folder, std::function<void()> wake, TransportClock clock)
     : clock_(clock),
       queue_(std::make_shared<Queue>(std::move(folder), std::move(wake))),
+      shared_(queue_->wake),
       lock_(name_of(read_boot(), queue_->folder.value().inode())),
       folder_(name_of(0, queue_->folder.value().birth())) {}
 
 Duration FolderDisk::uptime() const { return clock_.from_real(Time(time_since_boot())).time_since_epoch(); }
 
 void FolderDisk::close() {
+  shared_.close();
   Queue& queue = *queue_;
   std::unique_lock lock(queue.mutex);
   if (queue.closed) return;
@@ -214,26 +203,9 @@ void FolderDisk::write(const std::string& file, size_t offset, std::vector<std::
   submit(job);
 }
 
-void FolderDisk::take_attempt(const std::string& own, const std::string& peer, Taken report) {
-  const auto taken = std::make_shared<Attempts>();
-  const auto job = std::make_shared<Job>(
-      Job{.file = own,
-          .report = [taken, report = std::move(report)](const std::optional<Error>& error) { report(error, *taken); },
-          .shared_work = [taken, own, peer] { *taken = take_attempt_in(own, peer); }});
-  const std::lock_guard lock(queue_->mutex);
-  submit(job);
-}
-
-void FolderDisk::check_attempt(const std::string& own, uint32_t attempt, Report report) {
-  const auto job = std::make_shared<Job>(Job{.file = own, .report = std::move(report), .shared_work = [own, attempt] {
-                                               require_latest_attempt(own, attempt);
-                                             }});
-  const std::lock_guard lock(queue_->mutex);
-  submit(job);
-}
-
 // Jobs are reported one at a time, so that an exception loses none of the rest.
 void FolderDisk::report_finished() {
+  shared_.report_finished();
   Queue& queue = *queue_;
   if (!queue.has_finished) return;
   std::unique_lock lock(queue.mutex);

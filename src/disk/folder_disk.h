@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/steady_condition.h"
+#include "disk/shared_folder_threads.h"
 #include "disk/state_folder.h"
 #include "os/boot.h"
 #include "os/transport_clock.h"
@@ -16,7 +17,7 @@
 
 namespace taketurns {
 
-class FolderDisk final : public Disk, private SharedFolders {
+class FolderDisk final : public Disk {
  public:
   /// Creates the folder if need be, and locks it. Throws Error(storage). `wake` is called from any thread when
   /// report_finished() has something to do. Its times pass at the pace of `clock`.
@@ -28,7 +29,7 @@ class FolderDisk final : public Disk, private SharedFolders {
   uint64_t lock() const override { return lock_; }
   uint64_t folder() const override { return folder_; }
   Duration uptime() const override;
-  SharedFolders& shared_folders() override { return *this; }
+  SharedFolders& shared_folders() override { return shared_; }
   /// Calls the reports of the writes that have ended.
   void report_finished();
 
@@ -47,9 +48,6 @@ class FolderDisk final : public Disk, private SharedFolders {
   struct Job;
   class Queue;
 
-  void take_attempt(const std::string& own, const std::string& peer, Taken report) override;
-  void check_attempt(const std::string& own, uint32_t attempt, Report report) override;
-
   /// These three need the queue's lock.
   void submit(const std::shared_ptr<Job>& job);
   std::shared_ptr<Job> start_read(const std::string& file);
@@ -58,6 +56,7 @@ class FolderDisk final : public Disk, private SharedFolders {
 
   const TransportClock clock_;
   const std::shared_ptr<Queue> queue_;  // The threads share it, and may outlive this object.
+  SharedFolderThreads shared_;
   const uint64_t lock_;
   const uint64_t folder_;
   std::vector<std::jthread> threads_;

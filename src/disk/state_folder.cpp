@@ -90,13 +90,13 @@ void StateFolder::take_lock(const Descriptor& target, const std::string& file) {
 }
 
 std::array<uint64_t, 2> StateFolder::inode() const {
-  struct stat status {};
+  struct stat status{};
   require(fstat(folder_.get(), &status) == 0, "examine", "");
   return {status.st_dev, status.st_ino};
 }
 
 std::array<uint64_t, 2> StateFolder::birth() const {
-  struct statx status {};
+  struct statx status{};
   const bool is_known =
       statx(folder_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) == 0 && (status.stx_mask & STATX_BTIME) != 0;
   const auto time = std::chrono::seconds(status.stx_btime.tv_sec) + std::chrono::nanoseconds(status.stx_btime.tv_nsec);
@@ -105,7 +105,8 @@ std::array<uint64_t, 2> StateFolder::birth() const {
 
 std::vector<std::byte> StateFolder::read(const std::string& file) {
   const Descriptor source(openat(folder_.get(), file.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!source && errno == ENOENT) return {};
+  // The peer saves this folder's name at the first Offer, so the folder must outlast a power cut by then.
+  if (!source && errno == ENOENT) return sync_folders_once(), std::vector<std::byte>();
   require(static_cast<bool>(source), "open", file);
   require(fsync(source.get()) == 0, "sync", file);
   sync_name(file);

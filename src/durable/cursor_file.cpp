@@ -35,8 +35,12 @@ void drop_earlier_laps(std::vector<Copy>& copies) {
 
 }  // namespace
 
-CursorFile::CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Duration read_timeout)
-    : disk_(disk), file_(std::move(file)), on_saved_(std::move(on_saved)), alive_(std::make_shared<CursorFile*>(this)) {
+CursorFile::CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Duration read_timeout, Gate gate)
+    : disk_(disk),
+      file_(std::move(file)),
+      on_saved_(std::move(on_saved)),
+      gate_(std::move(gate)),
+      alive_(std::make_shared<CursorFile*>(this)) {
   load(disk_->read(file_, read_timeout));
 }
 
@@ -118,12 +122,17 @@ void CursorFile::write(size_t offset, std::vector<std::byte> bytes) {
                [this, alive = std::weak_ptr(alive_), state = wanted_,
                 times_forgotten = times_forgotten_](const std::optional<Error>& error) {
                  if (alive.expired() || phase_ == Phase::failed || (--unreported_ > 0 && !error)) return;
-                 phase_ = error ? Phase::failed : Phase::idle;
-                 if (!error) {
+                 if (error) {
+                   phase_ = Phase::failed;
+                   return on_saved_(error);
+                 }
+                 const auto count = [this, state, times_forgotten] {
+                   phase_ = Phase::idle;
                    if (times_forgotten == times_forgotten_) saved_ = state;
                    start_write();
-                 }
-                 on_saved_(error);
+                   on_saved_({});
+                 };
+                 gate_ ? gate_(count) : count();
                });
   ++unreported_;
 }

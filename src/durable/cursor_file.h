@@ -12,8 +12,11 @@ class CursorFile {
   static constexpr size_t kCopyStride = StateCopy::kMaxSize;
   static constexpr size_t kMaxSize = kCopyStride * 2 * 192;  // Format 2 had up to so many pages.
 
+  /// Calls its argument once a write that has ended may count as saved, if that ever is so.
+  using Gate = std::function<void(std::function<void()>)>;
+
   /// Reads the file. Throws Error(storage). `on_saved` is called when a write ends, with its error if it failed.
-  CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Duration read_timeout = kForever);
+  CursorFile(Disk* disk, std::string file, Disk::Report on_saved, Duration read_timeout = kForever, Gate gate = {});
 
   /// A file name that is safe for any stream name.
   static std::string name_for(std::string_view stream, std::string_view suffix);
@@ -42,6 +45,7 @@ class CursorFile {
   Disk* disk_;
   std::string file_;
   Disk::Report on_saved_;
+  Gate gate_;
   SavedState saved_;
   SavedState wanted_;
   CommitHistory history_;

@@ -20,18 +20,21 @@ bool are_strangers(const Credentials& a, const Credentials& b) {
   return a.peer_identity != 0 && a.peer_identity != b.identity && b.peer_identity != 0 && b.peer_identity != a.identity;
 }
 
-bool is_later_attempt(const Credentials& end, const Credentials& peer) {
-  return end.origin.attempt > peer.peer_origin.attempt;
+}  // namespace
+
+// A shared folder has shown that both are the latest, and its numbers may have begun again.
+bool Fence::is_later_attempt(const Credentials& end, const Credentials& peer) const {
+  return has_folder_ || end.origin.attempt > peer.peer_origin.attempt;
 }
 
 // A process that runs cannot have been superseded by an earlier attempt, or by a holder that had its lock.
-bool has_void_epoch(const Credentials& end, const Credentials& peer) {
+bool Fence::has_void_epoch(const Credentials& end, const Credentials& peer) const {
   const bool has_holders_lock = end.origin.lock != 0 && end.origin.lock == peer.peer_origin.lock;
   return are_strangers(end, peer) || (end.epoch < peer.peer_epoch && (has_holders_lock || is_later_attempt(end, peer)));
 }
 
 // Whether `end` is the last incarnation of its end that `peer` has admitted, or is known to come after that one.
-bool follows_holder(const Credentials& end, const Credentials& peer) {
+bool Fence::follows_holder(const Credentials& end, const Credentials& peer) const {
   const EndOrigin& own = end.origin;
   const EndOrigin& holder = peer.peer_origin;
   if (is_later_attempt(end, peer) || end.accepts_new_peer || peer.accepts_new_peer) return true;
@@ -42,8 +45,6 @@ bool follows_holder(const Credentials& end, const Credentials& peer) {
   // luck.
   return own.folder == holder.folder && (own.lock == holder.lock || own.opening > holder.opening);
 }
-
-}  // namespace
 
 Fence::Fence(uint64_t incarnation, const StreamOptions& options, const Clock& clock)
     : clock_(clock), receiver_name_(crc_of(options.receiver_name)), own_{.incarnation = incarnation} {}
@@ -56,6 +57,7 @@ void Fence::resume(const SavedState& saved, const Disk& disk, const StreamOption
   own_.peer_identity = saved.peer.identity;
   own_.origin = {disk.lock(), disk.folder(), saved.openings + 1, options.attempt.value_or(0)};
   safeguard_ = safeguard_of(options);
+  has_folder_ = !options.attempts_folder.empty();
   holder_ = saved.holder.origin;
   if (saved.safeguard != safeguard_) holder_.attempt = 0;  // It is of another count, whose processes are refused now.
   own_.peer_origin = holder_;
@@ -76,6 +78,9 @@ SavedHolder Fence::holder() const {
 // Without a name, a receiver that other senders have reached in another way is known to be another worker too.
 bool Fence::is_stranger(const Offer& offer, uint64_t dialled) const {
   if (offer.receiver_name != receiver_name_) return true;
+  // This state is of that very sender, and has come back after the receiver had moved and run without it.
+  const bool is_accepted = own_.accepts_new_peer || offer.credentials.accepts_new_peer;
+  if (is_accepted && offer.credentials.identity == own_.peer_identity) return false;
   const bool has_another_name = dialled != 0 && dialled != offer.dialled;
   return receiver_name_ == 0 && has_another_name && offer.knows_receiver &&
          offer.credentials.peer_identity != own_.identity;
@@ -91,6 +96,7 @@ bool Fence::is_new_to(const Offer& offer, uint64_t committed_bytes) const {
 }
 
 Fence::Verdict Fence::judge(const Credentials& peer) const {
+  if (has_folder_) return Verdict::admitted;
   const bool follows = follows_holder(peer, own_);
   // What a replaced peer was told may be from an earlier count, so this comes first.
   if (!follows && peer.origin.attempt < holder_.attempt) return Verdict::peer_is_past_attempt;
@@ -128,8 +134,10 @@ Fence::Verdict Fence::exchange_epochs(const Credentials& peer, uint64_t floor) {
 }
 
 // A peer that has the holder's lock shows that the holder is dead. An attempt between the two may have run elsewhere.
+// A shared folder that was emptied looks like a new one, so its numbers show no first start.
 bool Fence::may_have_live_predecessor(const EndOrigin& peer) const {
-  if (holder_.lock == 0) return peer.attempt > 0;
+  if (holder_.lock == 0) return peer.attempt > 0 || safeguard_ == Safeguard::shared_folder;
+  if (has_folder_ && peer.attempt < holder_.attempt) return true;
   return (peer.lock != holder_.lock && !is_holder_discharged_) || peer.attempt > uint64_t{holder_.attempt} + 1;
 }
 
@@ -141,7 +149,7 @@ void Fence::make_holder(const Credentials& peer) {
   const uint32_t highest = std::exchange(own_.peer_identity, peer.identity) == peer.identity ? holder_.attempt : 0;
   own_.peer_attempt = peer.origin.attempt;
   holder_ = peer.origin;
-  holder_.attempt = std::max(holder_.attempt, highest);
+  if (!has_folder_) holder_.attempt = std::max(holder_.attempt, highest);
   --holder_.opening;
   own_.peer_origin = holder_;
 }

@@ -31,15 +31,13 @@ class Fence {
   uint64_t receiver_name() const { return receiver_name_; }
   SavedHolder holder() const;
   /// Call it before any peer is judged.
-  void set_attempts(SharedFolders::Attempts attempts) {
-    own_.origin.attempt = attempts.own, own_.peer_attempt = attempts.peer;
-  }
+  void set_attempt(uint32_t number) { own_.origin.attempt = number; }
 
   /// At a receiver: whether the sender means another worker. `dialled` is how the last one reached this one.
   bool is_stranger(const Offer& offer, uint64_t dialled) const;
   /// At a receiver: whether the sender last dealt with another state here, and nothing says that this one replaces it.
   bool is_new_to(const Offer& offer, uint64_t committed_bytes) const;
-  /// The part of admit() that is not about epochs. It changes nothing.
+  /// The part of admit() that is not about epochs. It changes nothing. With a shared folder, that has judged already.
   Verdict judge(const Credentials& peer) const;
   /// A new incarnation is issued an epoch above `floor`.
   Verdict admit(const Credentials& peer, uint64_t floor);
@@ -61,6 +59,9 @@ class Fence {
   bool observe_epoch(uint64_t epoch);
 
  private:
+  bool is_later_attempt(const Credentials& end, const Credentials& peer) const;
+  bool has_void_epoch(const Credentials& end, const Credentials& peer) const;
+  bool follows_holder(const Credentials& end, const Credentials& peer) const;
   Verdict exchange_epochs(const Credentials& peer, uint64_t floor);
   bool may_have_live_predecessor(const EndOrigin& peer) const;
   void make_holder(const Credentials& peer);
@@ -68,6 +69,7 @@ class Fence {
   const Clock& clock_;
   const uint64_t receiver_name_;
   Safeguard safeguard_ = Safeguard::none;
+  bool has_folder_ = false;  // It may be given beside `no_rivals`.
   bool grants_leases_ = false;
   Credentials own_;
   EndOrigin holder_;

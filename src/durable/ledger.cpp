@@ -5,8 +5,8 @@
 namespace taketurns {
 
 Ledger::Ledger(Disk& disk, std::string_view stream, std::string_view role, const std::optional<Cursor>& resume_from,
-               Disk::Report on_saved, Duration read_timeout)
-    : CursorFile(&disk, name_for(stream, role), std::move(on_saved), read_timeout),
+               Disk::Report on_saved, Duration read_timeout, Gate gate)
+    : CursorFile(&disk, name_for(stream, role), std::move(on_saved), read_timeout, std::move(gate)),
       resumed(stream, resume_from, *this, role == "receiver" ? &disk : nullptr, read_timeout) {}
 
 void Ledger::save(const Cursor& place, bool finished, const Fence& fence) {

@@ -9,12 +9,14 @@ namespace taketurns {
 /// All that one end of a stream keeps across restarts: what its file holds, and what the next save adds to that.
 class Ledger : private CursorFile {
  public:
+  using CursorFile::Gate;
+
   /// In place of SavedState::source_version, after a start with no state. Zero says that no version was given.
   static constexpr uint64_t kUnknownVersion = 1;
 
   /// Reads the file, and throws as CursorFile and Resumption do. `role` is "sender" or "receiver".
   Ledger(Disk& disk, std::string_view stream, std::string_view role, const std::optional<Cursor>& resume_from,
-         Disk::Report on_saved, Duration read_timeout);
+         Disk::Report on_saved, Duration read_timeout, Gate gate = {});
 
   using CursorFile::has_failed;
   using CursorFile::history;

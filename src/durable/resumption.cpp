@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "durable/digest.h"
+#include "durable/issuer.h"
 
 namespace taketurns {
 namespace {
@@ -28,7 +28,7 @@ Cursor start_of(std::string_view stream, const std::optional<Cursor>& given, con
 bool leads_to(const CursorFile& file, const Cursor& place) {
   const std::optional<Cursor> known = file.history().last_within(place.messages);
   if (known && known->messages == place.messages) return *known == place;
-  return place.issuer != 0 && place.issuer == file.saved().issuer;
+  return place.issuer != 0 && is_same_incarnation(place.issuer, file.saved().issuer);
 }
 
 // Format 2 had no issuers. Its receiver saved the end of each message that arrived, in a file of its own.

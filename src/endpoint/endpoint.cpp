@@ -12,13 +12,14 @@ using Access = SharedReactor::Access;
 
 /// `open` makes the stream, and the calls that go with it.
 template <typename Open>
-std::shared_ptr<StreamHandle::State> open_stream(SharedReactor& reactor, const std::string& name, std::string_view role,
-                                                 StreamOptions& options, const Open& open) {
+auto open_stream(SharedReactor& reactor, const std::string& name, std::string_view role, StreamOptions& options,
+                 const auto& make_handle, const Open& open) {
   reactor.read_state_ahead(name, role, options);
   auto state = std::make_shared<StreamHandle::State>();
   state->reactor = reactor.shared_from_this();
   state->name = name;
   state->is_durable = options.durable;
+  std::shared_ptr<PendingAttempt> attempt;
   reactor.change(Access::change, [&](Access& access) {
     Transport& transport = access.working_transport();
     options.on_change = reactor.deliveries().defer_change(std::move(options.on_change), state.get());
@@ -26,12 +27,16 @@ std::shared_ptr<StreamHandle::State> open_stream(SharedReactor& reactor, const s
     options.on_change = nullptr;
     state->stream = stream.get();
     reactor.streams.emplace(state->stream, std::move(stream));
-    dynamic_cast<StreamEnd&>(*state->stream).set_observer([&state = *state] {
+    auto& end = dynamic_cast<StreamEnd&>(*state->stream);
+    attempt = end.pending_attempt();
+    end.set_observer([&state = *state] {
       state.reactor->on_change(state.subject);
       update_watches(state);
     });
   });
-  return state;
+  auto handle = make_handle(std::move(state));
+  await_attempt(attempt, options);
+  return handle;
 }
 
 }  // namespace
@@ -63,22 +68,24 @@ Address Endpoint::address() const { return reactor().address(); }
 Sender Endpoint::open_sender(const Peer& peer, std::string name, SenderOptions options,
                              std::optional<Bytes> queue_limit) {
   if (queue_limit) options.queue_limit = queue_limit;
-  return Sender(open_stream(reactor(), name, "sender", options, [&](Transport& transport, auto& calls) {
+  const auto make_handle = [](auto state) { return Sender(std::move(state)); };
+  return open_stream(reactor(), name, "sender", options, make_handle, [&](Transport& transport, auto& calls) {
     std::unique_ptr<SendStream> stream = transport.open_sender(peer, std::move(name), options);
     calls.template emplace<SendCalls>(*stream, options.queue_limit.value_or(kDefaultQueueLimit),
                                       options.queue_limit.value_or(kGrownQueueLimit), options.uncommitted_limit);
     return stream;
-  }));
+  });
 }
 
 Receiver Endpoint::open_receiver(std::string name, const ReceiverOptions& options) {
   ReceiverOptions own = options;
-  return Receiver(open_stream(reactor(), name, "receiver", own, [&](Transport& transport, auto& calls) {
+  const auto make_handle = [](auto state) { return Receiver(std::move(state)); };
+  return open_stream(reactor(), name, "receiver", own, make_handle, [&](Transport& transport, auto& calls) {
     std::unique_ptr<ReceiveStream> stream = transport.open_receiver(std::move(name), own);
     dynamic_cast<Inbox&>(*stream).leave_copies_to_caller();
     calls.template emplace<ReceiveCalls>(*stream, own);
     return stream;
-  }));
+  });
 }
 
 void Endpoint::declare_burst(Bytes size) {
@@ -90,9 +97,7 @@ void Endpoint::set_computing(bool is_computing) {
 }
 
 uint64_t Endpoint::extend_digest(uint64_t digest, std::span<const std::byte> bytes) const {
-  const uint64_t extended = extend_fingerprint(digest, bytes);
-  reactor().source_checks().on_digested(digest, bytes.size(), extended);
-  return extended;
+  return extend_fingerprint(digest, bytes);
 }
 
 Statistics Endpoint::statistics() const { return reactor().statistics(); }

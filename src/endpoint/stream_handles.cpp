@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "crypto/fingerprint.h"
 #include "endpoint/stream_handle_state.h"
 #include "stream/outbox.h"
 
@@ -207,6 +208,15 @@ Cursor Sender::queued() const {
 
 std::optional<Cursor> Sender::seek_request() const {
   return query(state(), [&] { return state().sending().seek_request(); });
+}
+
+uint64_t Sender::show_source(uint64_t digest, std::span<const std::byte> bytes) {
+  State& own = state();
+  SourceReading reading =
+      own.reactor->use(Access::read, [&](Access&) { return own.open<Outbox>().begin_reading(digest); });
+  reading.read(bytes, extend_fingerprint);
+  own.change(Access::change, [&](Access&) { own.open<Outbox>().end_reading(reading); });
+  return reading.digest;
 }
 
 void Sender::seek(const Cursor& place) {

@@ -3,8 +3,10 @@
 #include <cxxabi.h>
 #include <fmt/format.h>
 
+#include "base/real_now.h"
 #include "engine/stream_calls.h"
 #include "stream/inbox.h"
+#include "stream/outbox.h"
 
 namespace taketurns {
 namespace {
@@ -22,6 +24,22 @@ void read_state_ahead(FolderDisk* disk, std::string_view stream, std::string_vie
   if (role == "receiver") disk->begin_read(ends);
   disk->read_ahead(CursorFile::name_for(stream, role), timeout_of(options), meanwhile);
   if (role == "receiver") disk->read_ahead(ends, timeout_of(options), meanwhile);
+}
+
+// A step that lasts far longer than it should shows that the process was frozen, which does not count.
+void await_attempt(const std::shared_ptr<PendingAttempt>& pending, const StreamOptions& options,
+                   const FolderDisk::Meanwhile& meanwhile) {
+  if (!pending) return;
+  Duration left = timeout_of(options);
+  for (Time last = real_now(); left > Duration{} && !pending->is_cancelled;) {
+    const Duration step = std::min({meanwhile ? meanwhile() : kMaxUnserved, kMaxUnserved, left});
+    if (pending->taken.wait_for(step) == std::future_status::ready) return pending->taken.get();
+    const Time before = std::exchange(last, real_now());
+    left -= std::min(last - before, 2 * kMaxUnserved);
+  }
+  if (pending->is_cancelled.exchange(true)) throw Error(ErrorCode::cancelled, "the endpoint was closed");
+  throw Error(ErrorCode::storage, fmt::format("the `attempts_folder` {} has not answered in {}",
+                                              options.attempts_folder, to_string(timeout_of(options))));
 }
 
 template <typename Work>
@@ -62,6 +80,11 @@ class ApplicationTransport::End : public Kind, private StreamPlumbing {
     if (on_change_) on_change_->is_cancelled = true;
     Locked(transport_.host_, &stream_, true)->reset();
     transport_.release_owners();
+  }
+
+  void finish_opening(const StreamOptions& options) const {
+    if (options.attempts_folder.empty()) return;
+    await_attempt(dynamic_cast<StreamEnd&>(*stream_).pending_attempt(), options, transport_.host_.serve_meanwhile);
   }
 
   StreamState state() const override { return stream()->state(); }
@@ -132,6 +155,17 @@ class ApplicationTransport::SendEnd final : public End<SendStream> {
   std::optional<Cursor> seek_request() const override { return stream()->seek_request(); }
   void seek(const Cursor& place) override {
     transport_.change([&] { calls_.seek(place); });
+  }
+  uint64_t show_source(uint64_t digest, ByteSpan bytes) override {
+    auto& outbox = dynamic_cast<Outbox&>(*stream_);
+    SourceReading reading = Locked(transport_.host_, &outbox)->begin_reading(digest);
+    for (size_t done = 0; done < bytes.size(); done += kDigestedPerPass) {
+      if (done > 0 && transport_.host_.serve_meanwhile && home_.is_current()) transport_.host_.serve_meanwhile();
+      reading.read(bytes.subspan(done, std::min(kDigestedPerPass, bytes.size() - done)),
+                   std::bind_front(&ApplicationTransport::extend_digest, &transport_));
+    }
+    transport_.change([&] { outbox.end_reading(reading); });
+    return reading.digest;
   }
 
  private:
@@ -262,21 +296,25 @@ std::unique_ptr<SendStream> ApplicationTransport::open_sender(const Peer& peer, 
   const Bytes queue_limit = options.queue_limit.value_or(kDefaultQueueLimit);
   const std::optional<Bytes> uncommitted_limit = options.uncommitted_limit;
   prepare_to_open(name, "sender", options);
-  return change([&] {
+  auto end = change([&] {
     const std::shared_ptr<Delivery> on_change = take_on_change(options);
     options.on_change = defer(on_change);
-    return std::make_unique<SendEnd>(*this, core_->open_sender(peer, std::move(name), std::move(options)), on_change,
-                                     queue_limit, uncommitted_limit);
+    return std::make_unique<SendEnd>(*this, core_->open_sender(peer, std::move(name), options), on_change, queue_limit,
+                                     uncommitted_limit);
   });
+  end->finish_opening(options);
+  return end;
 }
 
 std::unique_ptr<ReceiveStream> ApplicationTransport::open_receiver(std::string name, ReceiverOptions options) {
   prepare_to_open(name, "receiver", options);
-  return change([&] {
+  auto end = change([&] {
     const std::shared_ptr<Delivery> on_change = take_on_change(options);
     options.on_change = defer(on_change);
-    return std::make_unique<ReceiveEnd>(*this, core_->open_receiver(std::move(name), std::move(options)), on_change);
+    return std::make_unique<ReceiveEnd>(*this, core_->open_receiver(std::move(name), options), on_change);
   });
+  end->finish_opening(options);
+  return end;
 }
 
 // This needs no lock.

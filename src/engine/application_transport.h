@@ -7,6 +7,8 @@
 
 namespace taketurns {
 
+struct PendingAttempt;
+
 /// For this long, the application may keep the transport from being served, so that nothing changes between its calls.
 /// That is well within the time between heartbeats.
 inline constexpr Duration kMaxUnserved = std::chrono::milliseconds(100);
@@ -15,6 +17,11 @@ inline constexpr Duration kMaxUnserved = std::chrono::milliseconds(100);
 /// FolderDisk::read_ahead().
 void read_state_ahead(FolderDisk* disk, std::string_view stream, std::string_view role, const StreamOptions& options,
                       const FolderDisk::Meanwhile& meanwhile = nullptr);
+
+/// Waits until a stream that has just been opened has its attempt. `pending` may be null. Throws Error(storage), or
+/// Error(cancelled) if the stream is closed meanwhile.
+void await_attempt(const std::shared_ptr<PendingAttempt>& pending, const StreamOptions& options,
+                   const FolderDisk::Meanwhile& meanwhile = nullptr);
 
 /// The core as an application gets it from EventLoop::transport() or Endpoint::with_transport(). It keeps the
 /// application's code out of the core, by listing callbacks and the owners of payloads until a safe point. It splits

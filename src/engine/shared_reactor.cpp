@@ -79,7 +79,6 @@ SharedReactor::SharedReactor(const EndpointOptions& options, std::shared_ptr<Sha
       reactor_(std::in_place, options, deliveries_.defer_log(options.log), std::move(shared)),
       address_(reactor_->address()),
       disk_(reactor_->disk()),
-      source_checks_(reactor_->transport().source_checks()),
       closed_error_(std::make_exception_ptr(closed_error())),
       servers_(*reactor_, calls_, waiters_, [this] { stop(reactor_->take_application_threw()); }) {
   const auto list_callback = [this] { deliveries_.add(transport_callback_); };

@@ -139,7 +139,6 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
   void end_polling() { servers_.end_polling(); }
   /// Call it before opening a stream, so that the other streams go on while its state file is synced.
   void read_state_ahead(std::string_view stream, std::string_view role, const StreamOptions& options);
-  SourceChecks& source_checks() const { return *source_checks_; }
   /// As in EventLoop.
   void stay_awake(Duration time) { reactor_->stay_awake(time); }
 
@@ -200,7 +199,6 @@ class SharedReactor : public std::enable_shared_from_this<SharedReactor> {
   std::optional<Reactor> reactor_;
   const Address address_;
   const std::shared_ptr<FolderDisk> disk_;
-  const std::shared_ptr<SourceChecks> source_checks_;
   const std::exception_ptr closed_error_;  // This is allocated ahead, so that closing needs no memory.
   std::function<void(const std::function<void()>&)> on_exception_;
   std::exception_ptr failure_;  // This is set once the endpoint has met an exception or been closed.

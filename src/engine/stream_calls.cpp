@@ -137,7 +137,9 @@ Cursor SendCalls::queued() const {
 
 std::optional<bool> SendCalls::acknowledgement_of(const Cursor& place) const {
   if (is_seek_requested()) return false;
-  return has_reached(stream_, place) ? std::optional(true) : std::nullopt;
+  const bool is_reached = has_reached(stream_, place);
+  if (place.messages > 0 || place.ended) outbox_.require_known_source();
+  return is_reached ? std::optional(true) : std::nullopt;
 }
 
 std::optional<Message> ReceiveCalls::take() {

@@ -90,6 +90,25 @@ bool Destination::vouches(Time opened, Duration patience) {
   return name_.last_ended() >= opened || now - name_.last_began() >= std::min(patience, kPatienceWithKnownResponder);
 }
 
+// A lookup from before may have been lost in the outage, or have waited for this process with an old answer.
+void Destination::doubt(Duration uptime) {
+  if (doubted_at_uptime_ && uptime - *doubted_at_uptime_ < kLookupInterval.first) return;
+  doubted_at_uptime_ = uptime;
+  doubted_at_ = clock_.now();
+  if (name_.last_began() < doubted_at_) name_.drop_lookup();
+}
+
+Destination::Listing Destination::listing() {
+  const Time now = clock_.now();
+  if (name_.addresses_as_of() < doubted_at_) {
+    const bool is_due = name_.last_ended() < doubted_at_ || name_.last_ended() <= now - kLookupInterval.second;
+    if (is_due) next_lookup_ = now;
+    if (is_due || name_.is_being_looked_up()) take_lookup(now);
+  }
+  if (name_.addresses_as_of() >= doubted_at_) return name_.lists(answered_) ? Listing::listed : Listing::moved;
+  return name_.is_being_looked_up() ? Listing::awaited : Listing::failed;
+}
+
 void Destination::on_same_responder(const Address& address) {
   if (may_lead_to_another(address)) aliases_.push_back(address);
 }

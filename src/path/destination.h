@@ -38,6 +38,15 @@ class Destination {
   /// Whether a stream that was opened at `opened` may attach to the session, because the name still leads there. Ask
   /// again for as long as the stream is unanswered. An outage of the name server holds it up only for `patience`.
   bool vouches(Time opened, Duration patience);
+  bool has_name() const { return !name_.empty(); }
+
+  enum class Listing : uint8_t { awaited, failed, listed, moved };
+  /// The session's responder is back after an absence, in which the name may have moved. `uptime` is Disk::uptime(), by
+  /// which the streams of a flow share one lookup.
+  void doubt(Duration uptime);
+  /// What the name says of the session's address since then. Asking again repeats a lookup that has failed.
+  Listing listing();
+
   bool has_others() const { return name_.addresses().size() > 1; }
   /// The session's endpoint answers none of the streams, so another of the name's addresses may be the peer's. They
   /// are tried for `time`, or until stay().
@@ -82,6 +91,8 @@ class Destination {
   std::function<void()> on_moved_;
   std::optional<Time> silent_since_;
   Time responder_since_ = Time::min();  // Only a lookup that began since then speaks of the session's responder.
+  Time doubted_at_ = Time::min();
+  std::optional<Duration> doubted_at_uptime_;
   Time stream_waits_until_ = Time::min();
   Time tries_others_until_ = Time::min();
   std::vector<Sighting> sightings_;

@@ -152,21 +152,33 @@ class Crypto {
   virtual std::optional<EphemeralKey> make_ephemeral_key() { return std::nullopt; }
 };
 
-/// Folders that several hosts share, each of which counts the attempts of one end of a stream. The reports are called
-/// as those of Disk::write() are.
+/// Small files that several hosts share. The calls block, and throw Error(storage). A host may go on seeing an old
+/// listing until it changes that folder itself, and may remember that a name was missing.
+class SharedFiles {
+ public:
+  /// The folder above it must exist.
+  virtual void make_folder(const std::string& folder) = 0;
+  virtual std::vector<std::string> list(const std::string& folder) = 0;
+  /// Returns false if the file exists. Of several hosts that try one name, only one succeeds.
+  virtual bool create(const std::string& file, std::string_view text) = 0;
+  /// Reads past every cache. It returns nothing if the file is missing.
+  virtual std::optional<std::string> read(const std::string& file) = 0;
+  /// Does nothing if the file is missing.
+  virtual void overwrite(const std::string& file, std::string_view text) = 0;
+
+ protected:
+  ~SharedFiles() = default;
+};
+
+/// Runs work on SharedFiles, away from the core's thread.
 class SharedFolders {
  public:
-  struct Attempts {
-    uint32_t own = 0;
-    uint32_t peer = 0;  // The latest, or zero.
-  };
-  using Taken = std::function<void(const std::optional<Error>&, Attempts)>;
+  enum class Urgency : uint8_t { opening, urgent, routine };
+  using Work = std::function<void(SharedFiles&)>;
+  using Report = std::function<void(std::optional<Error>)>;
 
-  /// Takes the next number in `own`, which no other process gets.
-  virtual void take_attempt(const std::string& own, const std::string& peer, Taken report) = 0;
-  /// Reports Error(fenced) if a later one has been taken.
-  virtual void check_attempt(const std::string& own, uint32_t attempt,
-                             std::function<void(std::optional<Error>)> report) = 0;
+  /// Work may run in any order, and the more urgent begins first. `report` is called as that of Disk::write() is.
+  virtual void run(Urgency urgency, Work work, Report report) = 0;
 
  protected:
   ~SharedFolders() = default;

@@ -26,7 +26,7 @@ Inbox::Inbox(Context& context, std::string name, const ReceiverOptions& options,
   if (context.inboxes.contains(name_)) refuse("a receiver of this name is already open");
   if (durability_) resume(options);
   predecessor_ = context.closed_receivers.take(name_);
-  take_attempt([] {});
+  take_attempt();
   if (const auto early = context.early_offers.extract(name_)) early.mapped()->send(Awaited{name_});
   context.inboxes.emplace(name_, this);
 }
@@ -87,11 +87,13 @@ std::optional<Message> Inbox::receive() {
   if (!has_message()) return std::nullopt;
   try {
     Message message = reassembly_.take();
-    if (durability_) message.end.issuer = fence_.credentials().incarnation & Cursor::kMaxIssuer;
+    if (durability_)
+      message.end.issuer = issuer_for(fence_.credentials().incarnation, ledger().source_version, message.end);
     uncommitted_.push_back(reassembly_.handed_over());
     context_.received += Bytes(message.payload.bytes.size());
     note_progress();
     waits_.on_received();
+    if (folder()) folder()->on_taken(message.end.messages);
     if (message.end.ended) reassembly_.withdraw();  // Unused buffers return to the caller.
     const Credit credit = reassembly_.credit();
     const auto window = static_cast<uint64_t>(reassembly_.window().count());
@@ -109,6 +111,7 @@ std::optional<Message> Inbox::receive() {
 }
 
 void Inbox::commit(const Cursor& end) {
+  if (folder() && end.messages > committing_.messages) folder()->on_commit(end.messages);
   throw_if_failed();
   if (end.messages <= committing_.messages) return;
   const uint64_t count = end.messages - committing_.messages;
@@ -150,6 +153,8 @@ void Inbox::on_reset(const Reset& reset) {
 }
 
 void Inbox::on_progress(const Progress& progress) {
+  note_presence();
+  if (session_ == nullptr) return;
   last_arrival_ = context_.clock.awake();
   stop_telling();
   if (const std::optional<Reset> failure = reset_for(binding_)) return send_failure(*failure);
@@ -157,7 +162,7 @@ void Inbox::on_progress(const Progress& progress) {
   if (progress.receiver_epoch == 0) {
     note_held_back();
     on_opening_heartbeat(progress.waiting.read());
-    return send_keepalive();
+    return session_->send(keepalive(binding_));
   }
   if (durability_) {
     follow_echo(progress.echo);
@@ -169,12 +174,14 @@ void Inbox::on_progress(const Progress& progress) {
   impasse_ = progress.impasse;
   sender_awaits_commits_ = progress.awaits_commits;
   fence_.adopt_epoch(progress.receiver_epoch);
-  const bool is_heard = progress.hears_receiver && has_message() == reassembly_.has_message();
+  const bool is_heard =
+      progress.hears_receiver && (!durability_ || !reassembly_.has_message() || durability_->lease.holds());
   is_heard ? on_heartbeat(progress.waiting.read()) : on_deaf_heartbeat(progress.waiting.read());
   follow_rest(progress);
   if (progress.acknowledged.messages > acknowledged_.messages &&
       progress.acknowledged.messages <= committed_.messages) {
     acknowledged_ = progress.acknowledged;
+    if (folder()) folder()->on_acknowledged(acknowledged_.messages);
     notify();
   }
   if (durability_) {
@@ -216,7 +223,7 @@ void Inbox::on_fragment(uint64_t message, const DataHeader& header, ByteSpan byt
   try {
     if (obstacle() == Waiting::For::nothing) note_progress();
     reassembly_.add(message, header, bytes);
-    if (reassembly_.has_message()) notify();
+    if (reassembly_.has_message()) folder() ? ask_to_hand_over() : notify();
   } catch (const Error& error) {
     fail(error.code(), error.what());
   }

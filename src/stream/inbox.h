@@ -27,9 +27,7 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   bool relocate(const Relocation& relocation) override { return reassembly_.relocate(relocation); }
   Bytes arrived() const override { return reassembly_.arrived(); }
   std::optional<Message> receive() override;
-  bool has_message() const override {
-    return reassembly_.has_message() && (!durability_ || durability_->lease.holds());
-  }
+  bool has_message() const override { return reassembly_.has_message() && (!durability_ || holds_lease()); }
   void commit(const Cursor& end) override;
   void hurry_commits() override {
     if (status_owed_) owe_status({});
@@ -71,6 +69,8 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   Impasse impasse() const override { return impasse_; }
 
   bool admit(InboxTable& session, const Offer& offer);
+  /// Whether the sender is the latest attempt, and was not opened before the present one. If not, it sends the reply.
+  bool is_senders_turn(InboxTable& session, const Offer& offer);
   void leave_last_words();
   bool can_answer() const {
     return is_position_confirmed_ && has_saved_itself() && settled_epoch() == fence_.credentials().peer_epoch;
@@ -81,7 +81,7 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   /// `cause` is replaced if the stream is over.
   Detached detached(const Binding& binding, Detached::Cause cause) const;
   void answer();
-  void send_keepalive();
+  Status keepalive(const Binding& binding) const;
   void send_failure(const Reset& failure);
   void detach();
   void assert_invariants() const;
@@ -92,11 +92,16 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   // inbox_durability.cpp resumes, saves commits and keeps the lease.
   void resume(const ReceiverOptions& options);
   void record_sender(const Offer& offer);
+  uint64_t issuer_for(uint64_t incarnation, uint64_t version, const Cursor& place) const;
   void save_commit();
   /// The latest sender epoch that is safe to reveal, which is normally the latest one on disk.
   uint64_t settled_epoch() const;
+  bool holds_lease() const;
   void follow_echo(Duration echo);
-  void renew_lease(Duration echo);
+  void ask_to_hand_over();
+  void on_looked() override;
+  void on_peer_replaced() override;
+  void drop_unreceived();
   /// The last remembered commit within the messages that the sender has queued again, if it is behind the commit.
   std::optional<Cursor> replayed_place() const;
 

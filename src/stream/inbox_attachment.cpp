@@ -7,8 +7,10 @@
 namespace taketurns {
 
 void Inbox::on_offer(InboxTable& session, const Offer& offer) {
+  note_presence();
   if (!admit(session, offer)) return;
   detach();
+  if (folder() && folder()->admit(attempt_of(offer.credentials))) drop_unreceived();
   session_ = &session;
   binding_ = offer.binding;
   session.attach(binding_, *this);
@@ -48,14 +50,16 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
 
   if ((offer.safeguard != Safeguard::none) != (durability_ != nullptr))
     return refuse_options("one end is durable and the other is not");
+  // Each end learns of the other's latest attempt only in its own way. Another worker may have another way.
+  const bool names_differ = offer.receiver_name != fence_.receiver_name();
+  const bool is_other_worker = names_differ && offer.receiver_name != 0 && fence_.receiver_name() != 0;
+  if (offer.safeguard != fence_.safeguard() && !is_other_worker)
+    return refuse_options("both ends must have the same one of `no_rivals`, `attempt` and `attempts_folder`");
   if (fence_.is_stranger(offer, durability_ ? ledger().peer.dialled : 0)) {
     const std::string cause = fmt::format("the sender at {} asks for another receiver", to_string(session.peer()));
     refusal_.emplace(ErrorCode::peer_silent, cause + ". Both ends must give the same `receiver_name`");
     return reject(Detached{offer.binding, Detached::Cause::stranger});
   }
-  // Each end learns of the other's latest attempt only in its own way.
-  if (offer.safeguard != fence_.safeguard())
-    return refuse_options("both ends must have the same one of `no_rivals`, `attempt` and `attempts_folder`");
   if (!durability_) {
     if (offer.credentials.epoch != 0 && offer.credentials.peer_incarnation != own.incarnation) {
       if (predecessor_ && predecessor_->sender == offer.credentials.incarnation)
@@ -72,13 +76,15 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
       return reject(not_now);
     }
   }
-  if (state_ == StreamState::failed) {
-    const std::optional<Reset> failure = reset_for(offer.binding);
-    if (!failure) return reject(not_now);
+  // The failure of an attempt that has been replaced is nothing to its successor's sender.
+  const std::optional<Reset> failure = reset_for(offer.binding);
+  const bool is_replaced = folder() ? folder()->is_lost() : own.origin.attempt < offer.credentials.peer_attempt;
+  if (state_ == StreamState::failed ? !failure || is_replaced : folder() && is_replaced) return reject(not_now);
+  if (!is_senders_turn(session, offer)) return false;
+  if (failure) {
     stop_telling();
     return reject(*failure);
   }
-  if (awaits_attempt()) return reject(Detached{offer.binding});
   // One new sender must get its Answer before another may replace it, or two would replace each other for ever.
   const bool answer_pending = session_ != nullptr && settled_epoch() != own.peer_epoch;
   if (answer_pending && offer.credentials.incarnation != own.peer_incarnation) return reject(not_now);
@@ -103,6 +109,22 @@ bool Inbox::admit(InboxTable& session, const Offer& offer) {
   return verdict == Fence::Verdict::admitted || reject(detached(offer.binding, not_now.cause));
 }
 
+bool Inbox::is_senders_turn(InboxTable& session, const Offer& offer) {
+  const std::optional<Standing> standing = standing_of(offer.credentials);
+  if (standing == Standing::replaced) session.send(reset_for_replaced(offer.binding));
+  if (standing == Standing::absent) session.send(Detached{offer.binding, Detached::Cause::unlisted});
+  if (!standing) session.postpone(keepalive(offer.binding));
+  if (folder()) return standing == Standing::latest;
+  // Without attempts, a sender from before the present one has probably only woken. So it waits while that is heard.
+  const bool has_rival = fence_.safeguard() == Safeguard::no_rivals && answer_accepted_ && silence() < kStallAfter &&
+                         offer.credentials.incarnation != fence_.credentials().peer_incarnation &&
+                         offer.credentials.origin.lock != fence_.credentials().peer_origin.lock;
+  const bool waits = has_rival && context_.clock.now() - offer.age < sender_opened_ && offer.credentials.epoch == 0 &&
+                     fence_.judge(offer.credentials) == Fence::Verdict::admitted;
+  if (waits) session.send(Detached{offer.binding});
+  return !waits;
+}
+
 // A sender that repeats its Offer after the Answer was sent cannot hear this end, so that does not end the silence.
 void Inbox::on_offer_repeated() {
   if (!can_answer()) on_opening_heartbeat({});
@@ -113,17 +135,17 @@ void Inbox::on_offer_repeated() {
 void Inbox::answer() {
   if (session_ == nullptr) return;
   if (const std::optional<Reset> failure = reset_for(binding_)) return session_->send(*failure);
-  if (!can_answer()) return send_keepalive();
+  if (!can_answer()) return session_->send(keepalive(binding_));
   answer_.credentials = fence_.credentials();
   answer_.stamp = stamp();
   session_->send(answer_);
 }
 
-void Inbox::send_keepalive() {
-  session_->send(Status{.binding = binding_,
-                        .committed = is_position_confirmed_ ? committed_ : Cursor{},
-                        .waiting = WaitReport::of(waiting()),
-                        .stamp = stamp()});
+Status Inbox::keepalive(const Binding& binding) const {
+  return {.binding = binding,
+          .committed = is_position_confirmed_ ? committed_ : Cursor{},
+          .waiting = WaitReport::of(waiting()),
+          .stamp = stamp()};
 }
 
 Detached Inbox::detached(const Binding& binding, Detached::Cause cause) const {

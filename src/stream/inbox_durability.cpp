@@ -1,6 +1,7 @@
 // The part of Inbox that only a durable stream runs: resuming, saving commits, and the lease.
 #include <fmt/format.h>
 
+#include "durable/issuer.h"
 #include "stream/inbox.h"
 
 namespace taketurns {
@@ -17,6 +18,9 @@ void Inbox::resume(const ReceiverOptions& options) {
     fail(ErrorCode::history_lost, fmt::format("the receiving application resumes at byte {}, but had committed {}",
                                               committed_.bytes, ledger().saved().cursor.bytes));
   }
+  durability_->issuer_of_start = options.resume_from.value_or(Cursor{}).issuer;
+  durability_->minds_repeats = !seekable_ && !options.at_least_once;
+  if (folder() && durability_->minds_repeats) folder()->mind_repeats_after(committed_.messages);
   if (!ledger().resumed.is_linked) {
     ledger().remember({});
     ledger().source_version = Ledger::kUnknownVersion;
@@ -28,12 +32,21 @@ void Inbox::resume(const ReceiverOptions& options) {
 void Inbox::record_sender(const Offer& offer) {
   ledger().peer = {offer.credentials.identity, offer.dialled};
   sender_seeks_ = offer.seekable;
-  if (reassembly_.whole().messages == 0) ledger().source_version = offer.source_version;
+  const uint64_t issuer = durability_->issuer_of_start;
+  const bool is_sealed = ledger().source_version == Ledger::kUnknownVersion && reassembly_.whole() == start() &&
+                         offer.source_version != 0 && issuer == issuer_for(issuer, offer.source_version, start());
+  if (reassembly_.whole().messages == 0 || is_sealed) ledger().source_version = offer.source_version;
   answer_.crc_bytes = ledger().crc_bytes;
+  answer_.minds_repeats = durability_->minds_repeats;
   answer_.source_version = ledger().source_version;
   const std::optional<Cursor> commit = ledger().history().last_within_bytes(offer.acknowledged_bytes);
   if (offer.acknowledged_bytes < committed_.bytes && commit && commit->messages > 0) answer_.last_acknowledged = commit;
   save_commit();
+}
+
+uint64_t Inbox::issuer_for(uint64_t incarnation, uint64_t version, const Cursor& place) const {
+  if (version <= Ledger::kUnknownVersion) return incarnation & Cursor::kMaxIssuer;
+  return sealed_issuer(incarnation, crc_of(name_) ^ fence_.receiver_name(), version, place);
 }
 
 void Inbox::save_commit() {
@@ -68,23 +81,35 @@ void Inbox::on_confirmation(const Confirmation& confirmation) {
   save_commit();
 }
 
-// A sender that was replaced too would echo for ever. So with a shared folder, that must also show no successor.
-void Inbox::follow_echo(Duration echo) {
-  Durability& own = *durability_;
-  if (!own.guard) return renew_lease(echo);
-  own.last_echo = echo;
-  if (!own.lease.would_gain_by(echo) || std::exchange(own.is_checking_attempt, true)) return;
-  own.guard->check([this, &own, echo](const std::optional<Error>& error) {
-    own.is_checking_attempt = false;
-    if (error) return fail(error->code(), error->what());
-    renew_lease(echo);
-    if (own.last_echo > echo) follow_echo(own.last_echo);
-  });
+bool Inbox::holds_lease() const {
+  return durability_->lease.holds() && (!folder() || folder()->clears(reassembly_.handed_over().messages));
 }
 
-void Inbox::renew_lease(Duration echo) {
+void Inbox::follow_echo(Duration echo) {
   if (reassembly_.has_message() && !has_message()) notify();
   durability_->lease.renew(echo);
+  ask_to_hand_over();
+}
+
+// A sender that was replaced too would echo for ever. So a shared folder must also show that neither end was.
+void Inbox::ask_to_hand_over() {
+  if (!folder() || !reassembly_.has_message()) return;
+  folder()->on_waiting(reassembly_.whole().messages);
+  watch_wait();
+}
+
+void Inbox::on_looked() {
+  if (has_message()) notify();
+}
+
+void Inbox::on_peer_replaced() {
+  drop_unreceived();
+  detach();
+}
+
+void Inbox::drop_unreceived() {
+  reassembly_.forget_unreceived();
+  folder()->on_dropped(reassembly_.handed_over().messages);
 }
 
 std::optional<Cursor> Inbox::replayed_place() const {

@@ -46,7 +46,9 @@ void InboxTable::on_offer(const Offer& offer) {
   if (offer.binding.slot >= slots_.size()) slots_.resize(offer.binding.slot + size_t{1});
   Slot& slot = slots_[offer.binding.slot];
   // A binding is attached at most once, because data that arrived for it while it was detached has been dropped.
-  if (!offer.binding.follows(slot.binding)) return send_detached(offer.binding);
+  const bool was_postponed = slot.is_postponed && slot.binding == offer.binding.number;
+  if (!was_postponed && !offer.binding.follows(slot.binding)) return send_detached(offer.binding);
+  slot.is_postponed = false;
   if (slot.inbox != nullptr) slot.inbox->on_detached();
   slot.binding = offer.binding.number;
   slot.cause = Detached::Cause::closed;
@@ -80,8 +82,14 @@ void InboxTable::detach(const Detached& detached) {
   send(detached);
 }
 
+void InboxTable::postpone(const Status& keepalive) {
+  slots_[keepalive.binding.slot].is_postponed = true;
+  send(keepalive);
+}
+
 void InboxTable::send_detached(const Binding& binding) {
   const bool current = binding.slot < slots_.size() && slots_[binding.slot].binding == binding.number;
+  if (current && slots_[binding.slot].is_postponed) return;
   send(current ? Detached{binding, slots_[binding.slot].cause, 0, slots_[binding.slot].committed} : Detached{binding});
 }
 

@@ -22,6 +22,8 @@ class InboxTable : private NoteQueue::Replier {
   /// A closed stream's slot has a commit that its sender may still ask for.
   void keep_for(Duration time) { kept_until_ = std::max(kept_until_, context_.clock.awake() + time); }
   void send(const Frame& frame);
+  /// The Offer of this Status's binding can be neither taken nor refused yet, so it may come again.
+  void postpone(const Status& keepalive);
   /// The inbox under this binding has a Status to give.
   void owe_status(const Binding& binding, Duration within);
   /// Sends all that is owed now.
@@ -35,6 +37,7 @@ class InboxTable : private NoteQueue::Replier {
   struct Slot {
     uint32_t binding = 0;
     bool owes_status = false;
+    bool is_postponed = false;
     Inbox* inbox = nullptr;
     Detached::Cause cause = Detached::Cause::closed;  // These two are repeated from the inbox's own Detached.
     std::optional<Cursor> committed;

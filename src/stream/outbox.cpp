@@ -36,9 +36,10 @@ Outbox::Outbox(Context& context, StreamFlow& flow, std::string name, const Sende
   binding_ = flow.add(*this);
   try {
     context.outboxes.emplace(name_, this);
+    if (durability_ && has_another_version()) fail_for_source();
     on_queue_changed();
     request_soon();
-    take_attempt([this] { request_soon(); });
+    take_attempt();
   } catch (...) {
     unregister({});
     throw;
@@ -86,13 +87,13 @@ void Outbox::set_split(FlowSplit split) {
 
 void Outbox::finish() {
   if (!queue_.end().ended || seek_request_ || state_ == StreamState::failed) return enqueue({}, true);
-  require_known_source();
+  use_source();
 }
 
 void Outbox::enqueue(Payload message, bool is_end) {
   throw_if_failed();
   if (seek_request_) refuse("the receiver stands elsewhere, so seek() must come first");
-  require_known_source();
+  use_source();
   if (queue_.end().ended) refuse("its end has already been queued");
   const Bytes size(message.bytes.size());
   if (size > kMaxMessageSize) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/flagged_lines.h"
+#include "durable/source_reading.h"
 #include "stream/burst_account.h"
 #include "stream/mutual_waits.h"
 #include "stream/send_queue.h"
@@ -36,6 +37,12 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   std::optional<Address> misdirection() const override { return misdirection_; }
   std::optional<Cursor> seek_request() const override;
   void seek(const Cursor& given) override;
+  uint64_t show_source(uint64_t digest, ByteSpan bytes) override;
+  /// These two are show_source(), for a caller that reads the bytes between them.
+  SourceReading begin_reading(uint64_t digest) const;
+  void end_reading(const SourceReading& reading);
+  /// Throws unless an acknowledgement would be of the application's own bytes. It changes nothing.
+  void require_known_source() const;
 
   /// How many messages the stream has let go of.
   uint64_t released() const { return queue_.base().messages; }
@@ -86,6 +93,14 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
     behind,    ///< The receiver has lost data. Nothing is done about it until that is saved.
     answered,  ///< The queue's digest has yet to be checked at the receiver's position, or the stream has failed.
     verified,  ///< The queue continues the receiver's bytes, so data may be sent.
+  };
+
+  /// What is known of the application's source before `source_place_`.
+  enum class Source : uint8_t {
+    unknown,    ///< A record of its version may vouch for it.
+    unvouched,  ///< None does.
+    known,
+    changed,
   };
 
   StreamPlumbing* plumbing() override { return this; }
@@ -143,6 +158,18 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   /// Returns for how long the receiver has not had what this end sends.
   Duration note_silence(Duration at_receiver);
 
+  // outbox_lease.cpp keeps a durable sender from going on with a receiver when either may have been replaced.
+  bool holds_lease() const;
+  /// Whether the receiver must be told nothing that renews its own lease.
+  bool holds_receiver_back() const;
+  /// Returns whether the lease holds. It may leave the receiver.
+  bool renew_lease(const Status& status);
+  bool is_latest(const Answer& answer);
+  bool repeats_predecessors_messages(const Answer& answer) const;
+  void refuse_receiver(const Reset& reset);
+  void on_looked() override;
+  void on_peer_replaced() override;
+
   // outbox_position.cpp compares a durable receiver's position with the sender's, and acknowledges.
   void resume();
   Cursor acknowledged_at_opening() const;
@@ -164,12 +191,17 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   // outbox_source.cpp decides whether the application's source is known to hold the bytes before the queue.
   static uint64_t checksum_of_version(std::string_view version);
   void check_source_before(const Cursor& place);
-  bool has_shown_source() const { return !source_check_ || source_check_->has_passed(); }
-  bool is_version_on_record() const;
-  /// Why the stream must fail once the application goes on. It is empty if there is no such cause.
-  std::string_view objection_to_version() const;
+  bool is_own_version(uint64_t recorded) const { return source_version_ != 0 && recorded == source_version_; }
+  bool vouches_for_seek(const Cursor& place) const;
+  bool vouches_for_start() const;
+  bool has_another_version() const;
   bool is_source_known() const;
-  void require_known_source();
+  /// Why it is not known.
+  Error objection_to_source() const;
+  void fail_for_source();
+  uint64_t crc_bytes_of_source() const;
+  /// The application goes on from the place that was to be checked. Throws if it may not.
+  void use_source();
 
   // outbox_requests.cpp decides when to ask the receiver, and what to say.
   void on_request_due();
@@ -207,8 +239,10 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   Cursor resumed_at_;        // This is where it resumed, until it forgets its digests.
   const bool checks_source_;
   const uint64_t source_version_;
-  std::optional<SourceChecks::Check> source_check_;  // It is empty if the stream needs none.
-  bool has_used_source_ = false;                     // The application has gone on from the place of that check.
+  Cursor source_place_;  // Where the stream has resumed, or was last asked to seek.
+  Source source_ = Source::known;
+  SourceReading reading_;
+  bool has_used_source_ = false;  // The application has gone on from that place.
   std::optional<Cursor> seek_request_;
   uint64_t crc_bytes_of_request_ = 0;
   // Where the queue ended when the request dropped it. This is cleared once the application has seen the request.

@@ -38,6 +38,7 @@ void Outbox::rebind() {
 }
 
 void Outbox::on_frame(const Answer& answer) {
+  note_presence();
   // A finished sender attaches again only to confirm the end.
   const bool confirms = state_ == StreamState::finished && telling_until_;
   if (has_answer() || reported_failure_ || !failure_after_saving_.empty() || (is_over() && !confirms)) return;
@@ -64,23 +65,28 @@ void Outbox::on_frame(const Answer& answer) {
 
 bool Outbox::admit(const Answer& answer) {
   using Verdict = Fence::Verdict;
+  if (!is_latest(answer)) return false;
+  if (repeats_predecessors_messages(answer)) {
+    refuse_receiver({binding_, static_cast<uint8_t>(ErrorCode::history_lost), kPredecessorTookMore});
+    return false;
+  }
   const Verdict verdict = admit_peer(answer.credentials);
   if (verdict == Verdict::admitted) {
+    if (folder()) folder()->admit(attempt_of(answer.credentials));
     has_refused_receiver_ = false;
     fence_.confirm_holder();  // A receiver answers only once it has saved its state.
     return true;
   }
   if (const std::optional<Reset> refusal = reset_for(binding_, verdict)) {
-    has_refused_receiver_ = true;
-    send_reset(*refusal);
+    refuse_receiver(*refusal);
+  } else {
+    verdict == Verdict::not_now ? rebind() : stop_telling();
   }
-  const bool is_against_this_end =
-      verdict == Verdict::superseded || verdict == Verdict::past_attempt || verdict == Verdict::unproven;
-  is_against_this_end ? stop_telling() : rebind();
   return false;
 }
 
 void Outbox::on_frame(const Status& status) {
+  note_presence();
   if (is_over()) {
     if (state_ == StreamState::finished && status.finished) stop_telling();
     return;
@@ -88,6 +94,10 @@ void Outbox::on_frame(const Status& status) {
   if (has_answer()) echo_.on_stamp(status.stamp);
   if (durability_ && has_answer() && ledger().wanted().holder.awaits_expiry) save_holder();
   const Waiting receiver = status.waiting.read();
+  if (has_answer() && !renew_lease(status)) {
+    if (has_answer() && status.silence < kStallAfter) on_opening_heartbeat(receiver);
+    return;
+  }
   if (status.credit.messages_below == 0) {
     if (has_answer()) {
       note_progress();
@@ -102,6 +112,10 @@ void Outbox::on_frame(const Status& status) {
   if (!has_answer() || attachment_ == Attachment::behind) return;
   const uint64_t handed_over = status.credit.messages_below - Credit::kMaxMessagesAhead;
   queue_.on_handed_over(handed_over);
+  if (durability_) {
+    durability_->last_hand_over.on_status(answer_.credentials.incarnation, status.stamp, handed_over,
+                                          durability_->lease.stamp());
+  }
   on_heartbeat(receiver, note_silence(status.silence));
   flow_.watch().on_heard(status.silence);
   await_next_heartbeat(status);
@@ -151,6 +165,8 @@ void Outbox::on_frame(const Detached& detached) {
         "the receiver there is not this stream's. It has another `receiver_name`, or is known by another name");
   } else if (detached.cause == Cause::new_peer) {
     refusal_.emplace(ErrorCode::fenced, fmt::format("the receiver says: {}", kNewReceiver));
+  } else if (detached.cause == Cause::unlisted) {
+    refusal_.emplace(ErrorCode::storage, fmt::format("the receiver says: {}", kUnlistedPeer));
   } else if (detached.cause == Cause::unproven) {
     refusal_.emplace(ErrorCode::fenced,
                      "the receiver there is a new process on another folder, and needs a higher `attempt`");

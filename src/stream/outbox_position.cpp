@@ -16,6 +16,7 @@ bool falls_short_of(const Cursor& a, const Cursor& b) { return is_before(a, b) &
 
 void Outbox::resume() {
   acknowledged_ = acknowledged_at_opening();
+  durability_->lease.renew({});
   if (has_another_receiver()) fence_.disregard_holder();
   if (saved().ended && !ledger().is_in_doubt) fence_.discharge_holder();
   if (ledger().crc_bytes != ledger().saved().crc_bytes) forget_digests();
@@ -23,7 +24,7 @@ void Outbox::resume() {
 }
 
 Cursor Outbox::acknowledged_at_opening() const {
-  if (ledger().is_in_doubt || has_another_receiver()) return {};
+  if (ledger().is_in_doubt || has_another_receiver() || has_another_version()) return {};
   if (!is_before(ledger().resumed.start, saved())) return saved();
   return ledger().history().has(ledger().resumed.start) ||
                  !ledger().history().last_within(ledger().resumed.start.messages)
@@ -61,6 +62,10 @@ void Outbox::fail_before_crc() {
 
 // Acts on a new Answer.
 void Outbox::take_position() {
+  if (has_another_version()) {
+    acknowledged_ = {};
+    return fail_for_source();
+  }
   const Cursor& committed = answer_.committed;
   if (!seekable_ && queue_.base().bytes < answer_.crc_bytes && committed.bytes >= ledger().bytes_ever_saved())
     return fail_before_crc();
@@ -145,7 +150,7 @@ void Outbox::align() {
                 "release 0.3. To send it again unchecked, remove the sender's state");
   }
   if (seekable_ && !(is_queued && is_comparable)) return request_seek(place, answer_.crc_bytes);
-  if (has_used_source_ && !is_source_known()) return fail(ErrorCode::diverged, objection_to_version());
+  if (has_used_source_ && !is_source_known()) return fail_for_source();
   queue_.send_from(place.messages);
   if (std::exchange(handed_over_, answer_.handed_over) != handed_over_) notify();
   reconcile();
@@ -168,7 +173,7 @@ void Outbox::seek(const Cursor& given) {
   if (!seek_request_) refuse("no seek has been requested");
   const Cursor place = *seek_request_;
   if (given != place) return crc_bytes_of_request_ > 0 ? fail_before_crc() : diverge(place);
-  require_known_source();
+  use_source();
   if (std::exchange(ledger().crc_bytes, crc_bytes_of_request_) != crc_bytes_of_request_) {
     resumed_at_ = {};
     forget_digests();
@@ -233,10 +238,11 @@ bool Outbox::verify_position() {
 void Outbox::save_verified_commit() {
   const Cursor before = ledger().wanted().cursor;
   if (falls_short_of(verified_commit_, before)) return;
+  // The saved version would vouch for any later cursor beside it.
+  const bool is_known = is_source_known();
+  if (!is_known && ledger().source_version > Ledger::kUnknownVersion && verified_commit_.bytes > before.bytes) return;
   ledger().is_in_doubt = false;
-  const bool is_receivers_version = source_version_ != 0 && answer_.source_version == source_version_;
-  if (ledger().source_version != source_version_ && (is_verified() || is_receivers_version) && is_source_known())
-    ledger().source_version = source_version_;
+  if (is_known && (is_verified() || source_version_ != 0)) ledger().source_version = source_version_;
   if (!falls_short_of(verified_commit_, queue_.known_prefix().end())) has_asked_for_proof_ = false;
   // After a jump past the saved cursor, only the receiver can say that the history is of the same bytes. It may come
   // from a restored state of another run, and would then vouch for what was never delivered.

@@ -33,7 +33,8 @@ StreamEnd::StreamEnd(Context& context, std::string name, const StreamOptions& op
                                                  : sleeps_when_idle_    ? 600
                                                                         : 0)),
       durability_(options.durable
-                      ? std::make_unique<Durability>(context.disk, name_, role, options,
+                      ? std::make_unique<Durability>(context.disk, context.clock, name_, role, options,
+                                                     static_cast<FolderLease::Holder&>(*this),
                                                      std::bind_front(&StreamEnd::on_written, this), timeout_)
                       : nullptr),
       fence_(open_fence(context, durability_.get(), options, role == "sender")),
@@ -63,15 +64,35 @@ std::optional<Reset> StreamEnd::reset_for(const Binding& binding) const {
   return Reset{binding, static_cast<uint8_t>(code), *reason_for_peer_};
 }
 
-void StreamEnd::take_attempt(std::function<void()> then) {
-  if (!awaits_attempt() || is_over()) return;
-  durability_->write_began = context_.clock.awake();
-  durability_->guard->take(
-      [this, then = std::move(then)](const std::optional<Error>& error, SharedFolders::Attempts attempts) {
-        if (error) return fail(error->code(), error->what());
-        fence_.set_attempts(attempts);
-        then();
-      });
+void StreamEnd::take_attempt() {
+  if (folder()) folder()->take_attempt(fence_.credentials().incarnation);
+}
+
+void StreamEnd::on_attempt_taken(uint32_t number) {
+  fence_.set_attempt(number);
+  on_looked();
+}
+
+std::optional<Standing> StreamEnd::standing_of(const Credentials& peer) {
+  if (!folder()) return Standing::latest;
+  const std::optional<Standing> standing = folder()->judge(attempt_of(peer));
+  if (standing == Standing::absent) refusal_.emplace(ErrorCode::storage, std::string(kUnlistedPeer));
+  if (!standing) watch_wait();
+  return standing;
+}
+
+Reset StreamEnd::reset_for_replaced(const Binding& binding) {
+  return {binding, static_cast<uint8_t>(ErrorCode::fenced), "a later attempt of this end has been opened"};
+}
+
+// A launcher replaces a process that is silent for so long. If it has replaced the peer too, nobody else would say so.
+void StreamEnd::note_presence() {
+  if (fence_.safeguard() != Safeguard::counts) return;
+  const Duration absence = durability_->lease.take_absence();
+  if (absence <= std::max(timeout_, kSuccessorsWait)) return;
+  fail(ErrorCode::fenced, fmt::format("this process was frozen for {}, which is longer than the stream's timeout, so a "
+                                      "later attempt may have taken over. Open the stream again if none has",
+                                      to_string(absence)));
 }
 
 void StreamEnd::notify() {

@@ -16,8 +16,11 @@ inline constexpr std::string_view kNewReceiver =
     "higher `attempt`, and give both ends the same `receiver_name`. Or set `accepts_new_peer`, if each earlier process "
     "is dead and no other worker opens a stream of this name";
 
+inline constexpr std::string_view kUnlistedPeer =
+    "the other end's attempt is not in the `attempts_folder`. The hosts of both ends must share that folder";
+
 /// What the two ends of a stream have in common: saved state, fencing, and the state that the application sees.
-class StreamEnd : public StreamPlumbing, private SessionWatch::Member {
+class StreamEnd : public StreamPlumbing, private SessionWatch::Member, private FolderLease::Holder {
  public:
   static constexpr Duration kHeartbeat = std::chrono::milliseconds(200);
   static constexpr Duration kStallAfter = std::chrono::milliseconds(800);
@@ -35,6 +38,8 @@ class StreamEnd : public StreamPlumbing, private SessionWatch::Member {
   void restart_timeout() override { liveness_.excuse_silence(); }
   /// Whether it expects no heartbeat, and so knows no silence.
   virtual bool is_asleep() const = 0;
+  /// The opening call must wait for this, unless it is null.
+  std::shared_ptr<PendingAttempt> pending_attempt() const { return folder() ? folder()->pending() : nullptr; }
 
  protected:
   /// `role` is "sender" or "receiver". The options have passed check_options().
@@ -46,6 +51,7 @@ class StreamEnd : public StreamPlumbing, private SessionWatch::Member {
   /// This is called once. The end must release the application's buffers.
   virtual void on_failed() = 0;
   virtual void on_saved() = 0;
+  void on_looked() override = 0;
   /// Whether the peer has said all that this end needs in order to finish.
   virtual bool needs_no_peer() const { return false; }
   /// This is called several times within a timeout. The stream fails if its peer stays silent for `time_left`.
@@ -66,9 +72,18 @@ class StreamEnd : public StreamPlumbing, private SessionWatch::Member {
   Duration own_disk_wait() const;
   /// A wait that is made in slices has gaps, so one heartbeat that does not show it is not its end.
   Time end_of_reported_wait() const { return context_.clock.awake() + kHeartbeat * 5 / 2 + heartbeat_slack_; }
-  /// Call this last in a constructor, since it ends the earlier attempts. Until `then`, the end deals with no peer.
-  void take_attempt(std::function<void()> then);
-  bool awaits_attempt() const { return durability_ && durability_->awaits_attempt(); }
+  /// It is null without an `attempts_folder`.
+  FolderLease* folder() const { return durability_ ? durability_->folder.get() : nullptr; }
+  /// Call this last in a constructor, since it ends the earlier attempts.
+  void take_attempt();
+  bool awaits_attempt() const { return folder() && folder()->is_taking(); }
+  static Attempt attempt_of(const Credentials& end) { return {end.origin.attempt, end.incarnation}; }
+  /// What the `attempts_folder` says of a peer. It is empty until a look has ended, which on_looked() tells.
+  std::optional<Standing> standing_of(const Credentials& peer);
+  /// What a peer is told if the folder says that it was replaced.
+  static Reset reset_for_replaced(const Binding& binding);
+  /// Call it before anything is taken from the peer. Under counted attempts, it fails an end that was away for long.
+  void note_presence();
   bool is_over() const { return state_ == StreamState::finished || state_ == StreamState::failed; }
   /// Only then can this end's successors prove by their state that they follow it.
   bool has_saved_itself() const {
@@ -142,6 +157,8 @@ class StreamEnd : public StreamPlumbing, private SessionWatch::Member {
   std::optional<Error> refusal_;  // Why a peer was rejected during the current silence.
 
  private:
+  void on_attempt_taken(uint32_t number) override;
+  void on_lease_lost(const Error& cause) override { fail_alone(cause.code(), cause.what()); }
   void time_write(bool was_writing);
   void on_written(const std::optional<Error>& error);
   void enter(StreamState state);
@@ -151,6 +168,7 @@ class StreamEnd : public StreamPlumbing, private SessionWatch::Member {
   // stream_watchdog.cpp turns silence and waits into stalls and failures.
   void on_session_changed() override;
   void note_peer_waiting(const Waiting& waiting);
+  Duration folder_wait() const;
   Duration peer_disk_wait() const;
   bool is_obstructed() const;
   std::string stall_cause() const;

@@ -32,7 +32,7 @@ std::string_view cause_of(Impasse::Kind kind) {
 
 Waiting StreamEnd::waiting() const {
   if (is_over()) return {};
-  if (is_saving() || reported_disk_wait_ > Duration{}) return {Waiting::For::disk, own_disk_wait()};
+  if (is_saving() || own_disk_wait() > Duration{}) return {Waiting::For::disk, own_disk_wait()};
   const Waiting::For what = obstacle();
   return {what, what == Waiting::For::nothing ? Duration{} : context_.clock.awake() - last_progress_};
 }
@@ -108,8 +108,14 @@ void StreamEnd::on_session_changed() {
 }
 
 Duration StreamEnd::own_disk_wait() const {
-  const bool is_waiting = is_saving() || awaits_attempt();
-  return std::max(reported_disk_wait_, is_waiting ? context_.disk.stuck_for(durability_->write_began) : Duration{});
+  return std::max({reported_disk_wait_, is_saving() ? context_.disk.stuck_for(durability_->write_began) : Duration{},
+                   folder_wait()});
+}
+
+// Most looks end at once, and must not hide what else the end waits for.
+Duration StreamEnd::folder_wait() const {
+  const Duration time = folder() ? folder()->wait() : Duration{};
+  return time >= kWaitCheckInterval ? time : Duration{};
 }
 
 // A peer that times out on its disk stops reporting, so a wait that had become a stall is assumed to continue.
@@ -133,10 +139,12 @@ std::string StreamEnd::stall_cause() const {
 }
 
 void StreamEnd::watch() {
+  note_presence();
   fail_at_timeout();
   if (telling_until_ && context_.clock.awake() >= *telling_until_) stop_telling();
   if (telling_until_) watchdog_.set(context_.clock.now() + (*telling_until_ - context_.clock.awake()));
   if (is_over() || is_asleep()) return;
+  if (folder()) folder()->watch();
   const Duration silent = silence();
   const Duration time_left = timeout_ - liveness_.unexcused(silent);
   on_watched(time_left);
@@ -153,7 +161,7 @@ void StreamEnd::watch() {
     sleep = std::min(timeout_ - silent, liveness_.rest_length());
   }
   watchdog_.set(context_.clock.now() + sleep);
-  if (obstructed || is_saving() || impasse().time > Duration{}) watch_wait();
+  if (obstructed || is_saving() || folder_wait() > Duration{} || impasse().time > Duration{}) watch_wait();
 }
 
 void StreamEnd::fail_at_timeout() {

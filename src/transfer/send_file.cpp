@@ -1,5 +1,9 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "base/host_and_port.h"
+#include "sockets/resolver.h"
 #include "transfer/file_thread.h"
 #include "transfer/name.h"
 #include "transfer/source_file.h"
@@ -10,6 +14,8 @@ namespace taketurns::transfer {
 namespace {
 
 constexpr Duration kWriterCheckInterval = std::chrono::milliseconds(50);
+constexpr Duration kLookupStep = std::chrono::milliseconds(100);
+constexpr int kLookupSteps = 10;
 
 class FileSender final : private TransferEnd::Owner {
  public:
@@ -28,9 +34,11 @@ class FileSender final : private TransferEnd::Owner {
                 [this, start, kind] { continue_from(start, kind); });
   }
 
-  void run(const DiskWatchdog& watchdog) {
+  /// Returns the address of the receiver that has the file.
+  std::optional<Address> run(const DiskWatchdog& watchdog) {
     watch_for_writer();
     end_.run(watchdog);
+    return stream_->status().peer;
   }
 
  private:
@@ -195,15 +203,39 @@ SourceFile open_source(const SendOptions& options) try { return SourceFile(optio
   throw;
 }
 
+std::optional<Address> send_once(const SendOptions& options, const DiskWatchdog& watchdog) {
+  SourceFile source = open_source(options);
+  const std::optional<Address> receiver = FileSender(options, source).run(watchdog);
+  source.require_unchanged();  // The receiver's last check takes as long as reading the file.
+  return receiver;
+}
+
+// A name server that fails or is silent says nothing against the receiver.
+bool has_moved(const std::string& name, const Address& receiver) try {
+  if (HostAndPort(name).address) return false;
+  Resolver resolver;
+  std::future<std::vector<Address>> lookup = resolver.look_up(name);
+  // Waiting in steps keeps a freeze of this process from passing for the server's silence.
+  for (int step = 0; step < kLookupSteps; ++step) {
+    if (lookup.wait_for(kLookupStep) == std::future_status::ready)
+      return std::ranges::count(lookup.get(), receiver) == 0;
+  }
+  return false;
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 void send_file(const SendOptions& options) {
   if (options.burst <= Bytes(0)) throw Error(ErrorCode::invalid_argument, "a burst must hold at least one byte");
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
   adopt_unnamed_sender(options);
-  SourceFile source = open_source(options);
-  FileSender(options, source).run(watchdog);
-  source.require_unchanged();  // The receiver's last check takes as long as reading the file.
+  while (const std::optional<Address> receiver = send_once(options, watchdog)) {
+    if (!has_moved(options.to, *receiver)) return;
+    options.on_warning(fmt::format("the receiver at {} has the file, but {} no longer leads there, so it is sent again",
+                                   to_string(*receiver), options.to));
+  }
 }
 
 }  // namespace taketurns::transfer

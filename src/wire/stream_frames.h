@@ -115,11 +115,13 @@ struct Answer {
   uint64_t crc_bytes = 0;                   // See SavedState.
   std::optional<Cursor> last_acknowledged;  // The last remembered commit within Offer::acknowledged_bytes.
   uint64_t source_version = 0;              // See SavedState.
+  bool minds_repeats = false;               // See Durability.
 
   static void fields(auto& self, auto& codec) {
     codec(self.binding, self.credentials, self.seekable, self.committed, self.held, self.handed_over, self.stamp,
           self.crc_bytes, self.last_acknowledged);
-    if (codec.has_more(self.source_version != 0)) codec(self.source_version);
+    if (codec.has_more(self.source_version != 0 || self.minds_repeats)) codec(self.source_version);
+    if (codec.has_more(self.minds_repeats)) codec(self.minds_repeats);
   }
 };
 
@@ -249,6 +251,7 @@ struct Detached {
     finished,
     new_peer,  // The receiver has another state than the sender's last one, and nothing says that it replaces it.
     unproven,  // The receiver has failed, since it may have a predecessor that still runs.
+    unlisted,  // The receiver's `attempts_folder` has no file of the sender's attempt.
   };
 
   Binding binding;

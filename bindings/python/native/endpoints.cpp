@@ -1,7 +1,7 @@
 // Endpoint and GroupEndpoint.
 #include "base/arguments.h"
 #include "bindings.h"
-#include "loan.h"
+#include "digests.h"
 #include "taketurns/prometheus.h"
 
 namespace py = pybind11;
@@ -108,17 +108,7 @@ Holder<SharedReceiver> open_receiver(Endpoint& endpoint, const std::string& name
 }
 
 uint64_t extend_digest(Endpoint& endpoint, uint64_t digest, py::handle data) {
-  Loan loan;
-  const Input bytes = loan.input(data);
-  constexpr size_t kPiece = 16 << 20;  // Signal handlers run between the pieces.
-  size_t start = 0;
-  do {
-    const Input piece = bytes.subspan(start, std::min(kPiece, bytes.size() - start));
-    digest = without_gil([&] { return endpoint.extend_digest(digest, piece); });
-    run_signal_handlers();
-  } while ((start += kPiece) < bytes.size());
-  loan.give_back();
-  return digest;
+  return digest_in_pieces(digest, data, std::bind_front(&Endpoint::extend_digest, &endpoint));
 }
 
 /// Takes any mapping, where pybind11's own conversion may insist on a dict.

@@ -1,6 +1,7 @@
 // Message, Sender and Receiver.
 #include "base/fresh_memory.h"
 #include "bindings.h"
+#include "digests.h"
 #include "loan.h"
 
 namespace py = pybind11;
@@ -103,6 +104,10 @@ void seek(SharedSender& sender, const Cursor& place) {
   const bool is_requested = sender.seek_request().has_value();
   sender.seek(place);
   if (is_requested) ++sender.seeks;
+}
+
+uint64_t show_source(SharedSender& sender, uint64_t digest, py::handle data) {
+  return digest_in_pieces(digest, data, std::bind_front(&Sender::show_source, &sender));
 }
 
 template <typename Handle>
@@ -240,7 +245,10 @@ void bind_sender(py::module_& module) {
       .def_property_readonly(
           "seek_request", [](SharedSender& self) { return without_gil([&] { return self.seek_request(); }); },
           "After SeekRequestedError: where the receiver stands.")
-      .def("seek", &seek, "place"_a, "Answers the request with the same place as the source has it now.");
+      .def("seek", &seek, "place"_a, "Answers the request with the same place as the source has it now.")
+      .def("show_source", &show_source, "digest"_a, "data"_a,
+           "Shows the sender the bytes before `queued` or `seek_request`, in order. `digest` is zero for the first "
+           "piece, and then what the last call returned: the cursor's digest so far.");
 }
 
 void bind_receiver(py::module_& module) {
@@ -258,8 +266,7 @@ void bind_receiver(py::module_& module) {
       .def(
           "_has_claim", [](SharedReceiver& self, py::handle caller) { return self.claimant() == caller.ptr(); },
           "caller"_a)
-      .def(
-          "_give_up", [](SharedReceiver& self, py::handle caller) { self.give_up(caller.ptr()); }, "caller"_a);
+      .def("_give_up", [](SharedReceiver& self, py::handle caller) { self.give_up(caller.ptr()); }, "caller"_a);
   type.def(
           "start_commit", [](SharedReceiver& self, const Cursor& end) { without_gil([&] { self.start_commit(end); }); },
           "end"_a, "Like commit(), but does not block.")

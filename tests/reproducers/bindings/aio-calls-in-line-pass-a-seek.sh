@@ -21,7 +21,7 @@ async def main():
             if CONTROL: await asyncio.gather(*sends, return_exceptions=True)
             count = sender.seek_request.messages
             before = b"".join(records[:count])
-            sender.seek(tt.Cursor(count, len(before), endpoint.extend_digest(0, before)))
+            sender.seek(tt.Cursor(count, len(before), sender.show_source(0, before)))
             tell("sought")
 asyncio.run(main())
 tell("finished")

@@ -14,7 +14,7 @@ def run(style, source, count, held):
         receiver = one.open_receiver(style, durable=True, no_rivals=True, resume_from=held[-1].end if held else tt.Cursor())
         version = {"source_version": source.decode()} if style == "version" and SOURCE_VERSION else {}
         sender = two.open_sender("127.0.0.1:7000", style, durable=True, no_rivals=True, **version)
-        if style == "digest": two.extend_digest(0, source[:sender.queued.bytes])
+        if style == "digest": sender.show_source(0, source[:sender.queued.bytes])
         for at in range(sender.queued.bytes, count):
             sender.send(source[at:at + 1])
             held.append(receiver.receive(timeout=10))

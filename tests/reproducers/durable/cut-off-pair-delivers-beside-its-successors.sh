@@ -4,7 +4,7 @@
 # copied. The switch returns. The old ends, whose leases have both run out, renew each other's, and deliver and acknowledge
 # other messages 4 to 6 beside their running successors. CONTROL=1 lets the old sender reach the name server first.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
-share_attempts()
+count_attempts()
 import socket
 SERVER, published, is_cut = "127.0.0.53", [B], threading.Event()
 

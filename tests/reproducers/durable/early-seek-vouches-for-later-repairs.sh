@@ -16,7 +16,7 @@ def deliver(count):
             return sender.flush()
         except tt.SeekRequestedError:
             before = b"".join(source[:sender.seek_request.messages])
-            sender.seek(tt.Cursor(len(before) // 9, len(before), endpoint.extend_digest(0, before)))
+            sender.seek(tt.Cursor(len(before) // 9, len(before), sender.show_source(0, before)))
 if first: sys.exit(deliver(10))
 time.sleep(1)
 deliver(20_000)

@@ -31,11 +31,10 @@ while not cursor.ended:
 SENDER = """
 endpoint = taketurns.Endpoint(key, state_folder="sender")
 done = int(sys.argv[2])
-version = {"source_version": "1"} if done and sys.argv[1] < "0.3" else {}  # No digest from zero shows a CRC's bytes.
-sender = endpoint.open_sender("127.0.0.1:9000", "steps", durable=True, **NO_RIVALS, timeout=8, **version)
+sender = endpoint.open_sender("127.0.0.1:9000", "steps", durable=True, **NO_RIVALS, timeout=8)
 assert sender.queued.messages == done, sender.queued
-if done and not version:
-    assert endpoint.extend_digest(0, b"".join(b"%d" % step for step in range(done))) == sender.queued.digest
+if done:
+    assert sender.show_source(0, b"".join(b"%d" % step for step in range(done))) == sender.queued.digest
 for step in range(sender.queued.messages, 20):
     sender.send(b"%d" % step)
 sender.finish()

@@ -1,6 +1,6 @@
 #!/bin/bash
 # One endpoint sends two files that begin alike, and stops within that part. One file is then replaced. The program
-# passes the start of each to extend_digest, and leaves the comparison to the library. The other file's digest counted
+# passes the start of each to show_source, and leaves the comparison to the library. The other file's digest counted
 # for both, so a receiver got half of each version. CONTROL=1 replaces neither.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >job.py <<'J'
@@ -12,7 +12,7 @@ def run(sources, count):
     with tt.Endpoint(key, "127.0.0.1:7000", state_folder="r") as one, tt.Endpoint(key, state_folder="s") as two:
         senders = {name: two.open_sender("127.0.0.1:7000", name, durable=True, no_rivals=True) for name in sources}
         for name, sender in senders.items():
-            two.extend_digest(0, sources[name][:sender.queued.bytes])
+            sender.show_source(0, sources[name][:sender.queued.bytes])
         for name, sender in senders.items():
             receiver = one.open_receiver(name, durable=True, no_rivals=True, resume_from=held[name][-1].end if held[name] else tt.Cursor())
             for at in range(sender.queued.bytes, count):

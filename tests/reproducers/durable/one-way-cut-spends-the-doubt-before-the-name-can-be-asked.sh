@@ -5,7 +5,7 @@
 # as the one that must precede the Offer. SILENT=1 loses the packets further on, so that lookups hang instead of failing.
 # CONTROL=1 cuts both directions.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
-share_attempts()
+count_attempts()
 import socket
 
 SERVER, NEW, listed = "127.0.0.53", "127.0.0.5", B

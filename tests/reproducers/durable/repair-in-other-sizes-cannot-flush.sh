@@ -20,7 +20,7 @@ while True:
         sys.exit(verdict(False, "the receiver was repaired"))
     except tt.SeekRequestedError:
         place = sender.seek_request
-        sender.seek(place._replace(digest=endpoint.extend_digest(0, source[:place.bytes])))
+        sender.seek(place._replace(digest=sender.show_source(0, source[:place.bytes])))
     except tt.Error as error:
         sys.exit(verdict(True, f"{type(error).__name__}: {error}"))
 J

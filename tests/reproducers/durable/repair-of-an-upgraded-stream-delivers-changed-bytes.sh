@@ -6,13 +6,14 @@ export OLD_TAKETURNS=${RELEASE_0_2:-${OLD_TAKETURNS:-}}
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import sys, taketurns as tt
-from stated import NO_RIVALS, SOURCE_VERSION
+from stated import NO_RIVALS, SOURCE_VERSION, show_source
 count, is_repair = int(sys.argv[1]), sys.argv[2:] == ["repair"]
 records = [b"%03d" % number * 100 for number in range(count)]
 if is_repair:
     records[3] = b"bad" * 100
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
 sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, seekable=True, timeout=8, **SOURCE_VERSION)
+if count == 20: show_source(sender, 0, b"".join(records[:10]))  # The first run after the upgrade adds the version.
 for _ in range(5):
     try:
         for record in records[sender.queued.messages:]:
@@ -21,7 +22,7 @@ for _ in range(5):
         sys.exit(print(f"the sender has flushed {count} records"))
     except tt.SeekRequestedError:
         before = records[:sender.seek_request.messages]
-        sender.seek(tt.Cursor(len(before), 300 * len(before), endpoint.extend_digest(0, b"".join(before))))
+        sender.seek(tt.Cursor(len(before), 300 * len(before), sender.show_source(0, b"".join(before))))
     except tt.Error as error:
         sys.exit(f"the sender has failed: {error}")
 J

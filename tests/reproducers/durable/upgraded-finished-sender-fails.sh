@@ -8,6 +8,7 @@ from check import *
 from stated import *
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
 sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, timeout=4, **SOURCE_VERSION)
+if sys.argv[1:] == ["rerun 1"]: show_source(sender, 0, b"0123456789")  # The first run after the upgrade adds the version.
 try:
     for number in range(sender.queued.messages, 10): sender.send(b"%d" % number)
     sender.finish()

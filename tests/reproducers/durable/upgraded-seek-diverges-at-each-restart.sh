@@ -1,16 +1,17 @@
 #!/bin/bash
-# S4, S5: a seekable sender follows the manual, and answers a seek with extend_digest. Its stream began under release 0.2,
+# S4, S5: a seekable sender follows the manual, and answers a seek with show_source. Its stream began under release 0.2,
 # was upgraded cleanly, and has since carried many messages on this build. Its sender is then killed before it hears of the
 # receiver's last commit. Every later run fails with `diverged`, although no byte differs, and not only the first.
 # The control begins the stream on this build.
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import os, sys, taketurns as tt
-from stated import NO_RIVALS, SOURCE_VERSION
+from stated import NO_RIVALS, SOURCE_VERSION, show_source
 from check import *
 records = [b"%03d" % number * 100 for number in range(40)]
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
 sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, seekable=True, timeout=10, **SOURCE_VERSION)
+if sys.argv[1] == "crash": show_source(sender, 0, b"".join(records[:10]))  # The first run after the upgrade adds the version.
 if sys.argv[1] != "resume":
     for record in records[sender.queued.messages : 10 if sys.argv[1] == "begin" else 20]: sender.send(record)
     sender.flush()
@@ -28,7 +29,7 @@ while True:
     except tt.SeekRequestedError:
         count = sender.seek_request.messages
         before = b"".join(records[:count])
-        sender.seek(tt.Cursor(count, len(before), endpoint.extend_digest(0, before)))
+        sender.seek(tt.Cursor(count, len(before), sender.show_source(0, before)))
     except tt.DivergedError as error:
         sys.exit(3 if sys.argv[2] != "3" else verdict(True, f"in each of 3 runs with the same bytes: {error}"))
 J

@@ -1,5 +1,5 @@
 #!/bin/bash
-# B1, S4, S7: a seekable sender follows the manual, and answers a seek with extend_digest. Its stream began under
+# B1, S4, S7: a seekable sender follows the manual, and answers a seek with show_source. Its stream began under
 # release 0.2, both ends are upgraded, and the sender restarts behind the receiver. It fails with `diverged`, although
 # no byte differs, since its digest cannot match the CRC. The control begins the stream on this build.
 . "$(dirname "$0")/../lib/releases.sh"
@@ -26,7 +26,7 @@ while True:
     except tt.SeekRequestedError:
         count = sender.seek_request.messages
         before = b"".join(records[:count])
-        sender.seek(tt.Cursor(count, len(before), endpoint.extend_digest(0, before)))
+        sender.seek(tt.Cursor(count, len(before), sender.show_source(0, before)))
     except tt.Error as error:
         sys.exit(verdict(True, f"with the same bytes: {type(error).__name__}: {error}"))
 J

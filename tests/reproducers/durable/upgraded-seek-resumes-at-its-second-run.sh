@@ -1,5 +1,5 @@
 #!/bin/bash
-# B1, S4, S7: a seekable sender follows the manual, and answers a seek with extend_digest. Its stream began under release
+# B1, S4, S7: a seekable sender follows the manual, and answers a seek with show_source. Its stream began under release
 # 0.2, both ends are upgraded, and the sender restarts behind the receiver. Its digest cannot match the CRC, so its first run
 # fails. The receiver must keep waiting, and the second run must resume.
 # The control begins the stream on this build.
@@ -27,7 +27,7 @@ while True:
     except tt.SeekRequestedError:
         count = sender.seek_request.messages
         before = b"".join(records[:count])
-        sender.seek(tt.Cursor(count, len(before), endpoint.extend_digest(0, before)))
+        sender.seek(tt.Cursor(count, len(before), sender.show_source(0, before)))
     except tt.Error as error:
         if sys.argv[1] == "try" and not CONTROL and "is now its saved one" in str(error): sys.exit(3)
         sys.exit(verdict(True, f"with the same bytes: {type(error).__name__}: {error}"))

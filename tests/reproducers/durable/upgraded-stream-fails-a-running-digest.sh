@@ -12,6 +12,7 @@ key = tt.Key.from_file("key")
 with tt.Endpoint(key, "127.0.0.1:7000", state_folder="receiver") as one, tt.Endpoint(key, state_folder="sender") as two:
     receiver = one.open_receiver("s", durable=True, **NO_RIVALS, timeout=10, **AT_LEAST_ONCE)
     sender = two.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, timeout=10, **SOURCE_VERSION)
+    show_source(sender, 0, b"".join(b"%03d" % number * 100 for number in range(sender.queued.messages)))
     digest, wrong = receiver.committed.digest, 0
     for number in range(10):
         sender.send(b"%03d" % number * 100)

@@ -10,11 +10,11 @@ new, old = os.environ["WORKER"], os.path.abspath("old-worker")
 shell('c++ -std=c++20 -pthread -I"$OLD_BUILD/../include" "$LIB/worker.cpp" -o old-worker -L"$OLD_BUILD" -Wl,-rpath,"$OLD_BUILD" -ltaketurns')
 
 
-def run(program, count):
+def run(program, count, **options):
     """Delivers so many more messages, and kills both ends. Returns the first one's number, and the last acknowledged."""
     os.environ["WORKER"] = program
     a, b = Worker(A, "a"), Worker(B, "b")
-    sender, receiver = a.sender(B, **DURABLE), b.receiver(**DURABLE)
+    sender, receiver = a.sender(B, **DURABLE, **options), b.receiver(**DURABLE)
     require(sender.send(data=b"step", times=count))
     first = receiver.receive().end
     receiver.start_commit(place=first)
@@ -27,7 +27,7 @@ def run(program, count):
 
 
 run(new if CONTROL else old, 10)
-_, acknowledged = run(new, 8000)
+_, acknowledged = run(new, 8000, checks_source=1)  # This adds the version.
 for _ in range(6):  # How fast the ring turns depends on the disk.
     try:
         first, last = run(new, 2000)

@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../lib/releases.sh"
 cat >sender.py <<'J'
 import json, os, sys, taketurns as tt
-from stated import NO_RIVALS, SOURCE_VERSION
+from stated import NO_RIVALS, SOURCE_VERSION, show_source
 from check import *
 case, checkpoint, last, changed = sys.argv[1], *map(int, sys.argv[2:])
 def record(number):
@@ -18,6 +18,7 @@ def record(number):
 start = tt.Cursor(*json.load(open("checkpoint"))) if os.path.exists("checkpoint") else tt.Cursor()
 endpoint = tt.Endpoint(tt.Key.from_file("key"), state_folder="sender")
 sender = endpoint.open_sender("127.0.0.1:7000", "s", durable=True, **NO_RIVALS, timeout=3, resume_from=start, **SOURCE_VERSION)
+if checkpoint == 10: show_source(sender, 0, b"".join(map(record, range(1, 6))))  # The first run after the upgrade adds the version.
 try:
     for number in range(start.messages + 1, last + 1):
         sender.send(record(number))

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../lib/releases.sh"
 cat >job.py <<'J'
 import sys, threading, taketurns as tt
-from stated import NO_RIVALS
+from stated import NO_RIVALS, show_source
 from check import *
 records = [b"%03d" % number * 100 for number in range(10)]
 key, step, replicas = tt.Key.from_file("key"), sys.argv[1], sys.argv[2:]
@@ -23,6 +23,7 @@ try:
         matches = [endpoint.extend_digest(0, b"".join(records[:s.queued.messages])) == s.queued.digest for s in senders]
         if step == "check": sys.exit(verdict(matches != [CONTROL, True], f"the unchanged source matches each stream: {matches}"))
         for sender in senders:
+            show_source(sender, 0, b"".join(records[:sender.queued.messages]))
             for record in records[sender.queued.messages:]: sender.send(record)
             sender.flush()
 finally:

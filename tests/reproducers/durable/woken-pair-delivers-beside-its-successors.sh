@@ -3,7 +3,7 @@
 # pair delivers messages 4 to 6. Then the old pair wakes, and each end vouches for the other, so it delivers and
 # acknowledges other messages 4 to 6, beside its running successors. CONTROL=1 leaves the old receiver frozen.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
-share_attempts()
+count_attempts()
 def publish(host):
     with open("hosts", "w") as hosts:
         hosts.write(f"127.0.0.1 localhost\n{host} worker\n")

@@ -46,7 +46,7 @@ class JumpAhead : public DeliveredStream, public testing::WithParamInterface<boo
     if (!GetParam()) options.resume_from = place;
     sender = &a.open_sender(b, options);
     bed.run_for(100ms);
-    a.transport->extend_digest(0, std::vector(6, record.front()));
+    sender->show_source(0, std::vector(6, record.front()));
     if (GetParam()) sender->seek(place);
     deliver(record, 2);
     sender->finish();

@@ -55,7 +55,7 @@ class MixedBackups : TwoMachines {
     receiver_ = &b.open_receiver({{.durable = true, .resume_from = held_.cursor, .seekable = seekable}});
     sender_ = &a.open_sender(b, {.durable = true, .resume_from = draw_start(), .seekable = seekable});
     first_queued_ = sender_->queued().messages;
-    digest_before(first_queued_);
+    is_changed_ = digest_before(first_queued_) != sender_->queued().digest;
     bed.run_until([this] { return receiver_->state() != StreamState::opening || failure_of(*sender_); }, 100ms);
     const size_t held_before = held_.records.size();
     for (uint64_t steps = random_.below(held_before + 4); steps > 0; --steps) {
@@ -122,20 +122,20 @@ class MixedBackups : TwoMachines {
   }
 
   uint64_t digest_before(uint64_t messages) const {
-    return a.transport->extend_digest(0, bytes_of(std::span(source_).first(messages)));
+    return sender_->show_source(0, bytes_of(std::span(source_).first(messages)));
   }
 
   void send() try {
     if (std::optional<Cursor> place = sender_->seek_request()) {
       first_queued_ = place->messages;
       const uint64_t digest = digest_before(place->messages);
-      if (*place != held_.cursor || !source_begins_with(held_.records)) place->digest = digest;
+      place->digest = digest;
       return sender_->seek(*place);
     }
     const uint64_t next = sender_->queued().messages;
     if (!failure_of(*sender_) && next < kLength) sender_->send(Payload::copy_of(bytes_of({&source_[next], 1})));
   } catch (const Error& error) {
-    EXPECT_THAT(error.what(), testing::HasSubstr("neither end has a record"));
+    EXPECT_TRUE(is_changed_) << error.what();
   }
 
   void receive() {
@@ -164,6 +164,7 @@ class MixedBackups : TwoMachines {
   Checkpoint held_;
   Records source_;
   uint64_t first_queued_ = 0;
+  bool is_changed_ = false;  // The source does not lead to the cursor that the sender was opened at.
   SendStream* sender_ = nullptr;
   ReceiveStream* receiver_ = nullptr;
 };

@@ -109,6 +109,8 @@ INSTANTIATE_TEST_SUITE_P(, AbsentPair,
 
 TEST_P(AbsentPair, GoesOnIfTheNameStillLeadsThere) { EXPECT_TRUE(delivers_after_an_absence({b.host.address()})); }
 
+TEST_P(AbsentPair, DeliversNothingOnceTheNameHasMoved) { EXPECT_FALSE(delivers_after_an_absence({c_.host.address()})); }
+
 TEST_P(AbsentPair, GoesOnIfTheNameIsGone) { EXPECT_TRUE(delivers_after_an_absence({})); }
 
 TEST_P(AbsentPair, GoesOnBesideAnIdleStandby) {
@@ -116,6 +118,54 @@ TEST_P(AbsentPair, GoesOnBesideAnIdleStandby) {
   SendStream& log = open_by_name({}, "log");
   EXPECT_TRUE(delivers_after_an_absence({b.host.address(), c_.host.address()}));
   EXPECT_LT(time_to_deliver(log, log_sink), 100ms);
+}
+
+TEST_F(PeerIdentity, ALookupDuringAOneWayCutSettlesNoDoubt) {
+  ReceiveStream& receiver = b.open_receiver({kDurable});
+  SendStream& sender = open_by_name(kDurable);
+  sender.send({messages[0]});
+  bed.run_for(100ms);
+  const Cursor end = receiver.receive().value().end;
+  bed.filter = [this](const sim::Datagram& packet) { return packet.from != a.host.id(); };
+  addresses_ = {};
+  bed.run_for(3500ms);
+  receiver.commit(end);
+  bed.run_for(1500ms);
+  addresses_ = {c_.host.address()};
+  bed.filter = nullptr;
+  sender.send({messages[1]});
+  EXPECT_EQ(bed.run_until([&] { return receiver.has_message(); }), kForever);
+}
+
+TEST_F(PeerIdentity, AWokenSenderWaitsASecondForTheNameAndHeedsALaterAnswer) {
+  const Sink& sink = b.open_sink(kDurable);
+  SendStream& sender = open_by_name(kDurable);
+  bed.run_for(110ms);
+  for (Machine* machine : {&a, &b}) machine->host.pause();
+  bed.run_for(4s);
+  addresses_ = {c_.host.address()};
+  lookup_time_ = 2s;
+  for (Machine* machine : {&a, &b}) machine->host.resume();
+  EXPECT_THAT(time_to_deliver(sender, sink), testing::AllOf(testing::Ge(1s), testing::Lt(1300ms)));
+  bed.run_for(2s);
+  EXPECT_EQ(time_to_deliver(sender, sink), kForever);
+}
+
+// The name does not tell a standby that has taken over from one that waits.
+TEST_F(PeerIdentity, OpenBugAnAbsentPairGoesOnIfTheNameListsItsReceiverBesideTheSuccessor) {
+  const auto at_attempt = [](uint32_t count) {
+    return StreamOptions{.durable = true, .attempt = count, .peer_attempt = count, .receiver_name = "worker"};
+  };
+  a.no_rivals = b.no_rivals = c_.no_rivals = false;
+  const Sink& sink = b.open_sink(at_attempt(0));
+  SendStream& sender = open_by_name(at_attempt(0));
+  EXPECT_NE(time_to_deliver(sender, sink), kForever);
+  for (Machine* machine : {&a, &b}) machine->host.pause();
+  addresses_.push_back(c_.host.address());
+  c_.open_sink(at_attempt(1));
+  bed.run_for(4s);
+  for (Machine* machine : {&a, &b}) machine->host.resume();
+  expect_known_fault(time_to_deliver(sender, sink) != kForever, "the replaced pair delivers");
 }
 
 TEST_F(PeerIdentity, APauseGivesNoStreamToAStandbyThatWaits) {

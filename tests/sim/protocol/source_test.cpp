@@ -1,4 +1,7 @@
 // What a durable end must say or show before it goes on from a cursor.
+#include "base/despite_exceptions.h"
+#include "durable/commit_history.h"
+#include "engine/stream_calls.h"
 #include "protocol/two_machines.h"
 #include "support/throws_error.h"
 
@@ -6,6 +9,7 @@ namespace taketurns {
 namespace {
 
 const auto kAsksForTheSource = throws_error(ErrorCode::invalid_argument, "`source_version`");
+const auto kFindsOtherBytes = throws_error(ErrorCode::invalid_argument, "are not the ones");
 
 /// The first of two messages has been delivered, and both ends are down.
 struct Resuming : testing::Test, TwoMachines {
@@ -25,7 +29,30 @@ struct Resuming : testing::Test, TwoMachines {
     machine.host.disk().replace({});
     machine.restart();
   }
-  uint64_t show(ByteSpan bytes, uint64_t digest = 0) const { return a.transport->extend_digest(digest, bytes); }
+  static uint64_t show(SendStream& sender, ByteSpan bytes, uint64_t digest = 0) {
+    return sender.show_source(digest, bytes);
+  }
+  /// What a Sender's flush would give now.
+  static std::optional<bool> flush_of(SendStream& sender) {
+    return SendCalls(sender, Bytes(1 << 20), Bytes(1 << 20)).acknowledgement_of(sender.queued());
+  }
+  /// Delivers `count` messages of this text, and returns the receiver's cursor after each. Both ends are then down.
+  std::vector<Cursor> run(const std::string& version, const std::vector<std::byte>& text, uint64_t count) {
+    a.source_version = version;
+    ReceiveStream& receiver = b.open_receiver({kAccepting});
+    SendStream& sender = a.open_sender(b, kAccepting);
+    for (uint64_t number = 0; number < count; ++number) sender.send({text});
+    std::vector<Cursor> ends;
+    const auto is_delivered = [&] {
+      while (const std::optional<Message> message = receiver.receive())
+        receiver.commit(ends.emplace_back(message->end));
+      return receiver.acknowledged().messages == count;
+    };
+    EXPECT_NE(bed.run_until(is_delivered), kForever);
+    a.restart();
+    b.restart();
+    return ends;
+  }
   bool delivers_second(SendStream& sender, const Sink& sink) {
     sender.send({second});
     sender.finish();
@@ -53,60 +80,151 @@ TEST_F(Resuming, IsRefusedUntilTheEarlierBytesAreShown) {
   EXPECT_THAT([&] { sender.finish(); }, kAsksForTheSource);
   bed.run_for(1s);
   EXPECT_EQ(sender.queued(), place);
-  EXPECT_EQ(show(std::span(first).subspan(1000), show(std::span(first).first(1000))), place.digest);
+  EXPECT_EQ(show(sender, std::span(first).subspan(1000), show(sender, std::span(first).first(1000))), place.digest);
   EXPECT_TRUE(delivers_second(sender, sink));
 }
 
 TEST_F(Resuming, TakesNoOtherDigestForProof) {
   deliver_first("");
-  const uint64_t before_opening = show(first);
-  a.open_sender(b, kDurable, "another");
   SendStream& sender = a.open_sender(b, kDurable);
-  show(changed);
-  show(std::span(first).first(2999));
-  show({}, before_opening);
+  EXPECT_EQ(a.transport->extend_digest(0, first), place.digest);
+  EXPECT_THAT([&] { sender.send({second}); }, throws_error(ErrorCode::invalid_argument, "`show_source`"));
+  show(sender, std::span(first).first(2999));
+  show(sender, {}, place.digest);
   // This digest has been kept from an earlier run, so the bytes before it have not been read.
   const uint64_t kept = b.transport->extend_digest(0, std::span(first).first(2000));
-  EXPECT_EQ(show(std::span(first).subspan(2000), kept), place.digest);
+  EXPECT_EQ(show(sender, std::span(first).subspan(2000), kept), place.digest);
   EXPECT_THAT([&] { sender.send({second}); }, kAsksForTheSource);
 }
 
-TEST_F(Resuming, FollowsChecksThatRunSideBySide) {
+TEST_F(Resuming, IsUndisturbedByOtherDigestsAndSenders) {
   deliver_first("");
   const Sink& sink = b.open_sink(kDurable);
   SendStream& sender = a.open_sender(b, kDurable);
-  const ByteSpan start = std::span(first).first(1000);
-  const uint64_t own = show(start);
-  show(changed, show(start));
-  show(std::span(first).subspan(1000), own);
+  auto other = a.transport->open_sender(b.host.address(), "t", {at_place(kDurable)});
+  const uint64_t own = show(sender, std::span(first).first(1000));
+  for (uint64_t number = 0; number < 140'000; ++number)
+    a.transport->extend_digest(0, std::as_bytes(std::span(&number, 1)));
+  show(*other, changed);
+  other = nullptr;
+  show(sender, std::span(first).subspan(1000), own);
   EXPECT_TRUE(delivers_second(sender, sink));
 }
 
-TEST_F(Resuming, TakesADigestForEachSenderOfTheSameBytes) {
+TEST_F(Resuming, TakesNoNeighboursSourceForItsOwn) {
   deliver_first("");
   const auto open = [&](const char* name) {
     return a.transport->open_sender(b.host.address(), name, {at_place(kDurable)});
   };
-  const std::array senders{open("s"), open("t")};
-  show(first);
-  show(changed);
-  for (const auto& sender : senders)
-    EXPECT_THAT([&] { sender->send({second}); }, throws_error(ErrorCode::invalid_argument, "once for each"));
-  show(first);
-  const auto latecomer = open("u");
-  for (const auto& sender : senders) EXPECT_NO_THROW(sender->send({second}));
-  EXPECT_THAT([&] { latecomer->send({second}); }, kAsksForTheSource);
+  const std::array senders{open("s"), open("t"), open("u")};
+  show(*senders[0], changed);
+  show(*senders[1], second, show(*senders[1], first));
+  EXPECT_THAT([&] { senders[0]->send({second}); }, kFindsOtherBytes);
+  EXPECT_NO_THROW(senders[1]->send({second}));
+  EXPECT_THAT([&] { senders[2]->send({second}); }, kAsksForTheSource);
 }
 
-TEST_F(Resuming, KeepsNoDigestThatMayBeOfASenderWhichHasClosed) {
+TEST_F(Resuming, ReportsNoFlushForASourceThatIsNotShown) {
   deliver_first("");
+  b.open_sink(kDurable);
   SendStream& sender = a.open_sender(b, kDurable);
-  auto other = a.transport->open_sender(b.host.address(), "t", {at_place(kDurable)});
-  show(first);
-  other = nullptr;
-  other = a.transport->open_sender(b.host.address(), "u", {at_place(kDurable)});
-  show(first);
-  EXPECT_THAT([&] { sender.send({second}); }, kAsksForTheSource);
+  bed.run_for(1s);
+  EXPECT_THAT([&] { flush_of(sender); }, kAsksForTheSource);
+  show(sender, changed);
+  EXPECT_THAT([&] { flush_of(sender); }, kFindsOtherBytes);
+  show(sender, first);
+  EXPECT_EQ(flush_of(sender), true);
+}
+
+TEST_F(Resuming, ReportsNoSuccessUnderAnotherVersion) {
+  deliver_first("monday", kAccepting);
+  a.source_version = "tuesday";
+  for (const bool has_state : {true, false}) {
+    has_state ? a.restart() : wipe(a);
+    b.restart();
+    const Sink& sink = b.open_sink(kAccepting);
+    SendStream& sender = a.open_sender(b, at_place(kAccepting));
+    bed.run_for(5s);
+    EXPECT_THAT([&] { flush_of(sender); }, throws_error(ErrorCode::diverged, "another `source_version`"));
+    EXPECT_EQ(sender.acknowledged(), Cursor{});
+    EXPECT_EQ(failure_of(*sink.stream), ErrorCode::diverged);
+  }
+}
+
+// Both ends are on their own folders, but load the checkpoint of another source.
+TEST_F(Resuming, SavesNoLaterCursorBesideAVersionThatDoesNotCoverIt) {
+  place = run("old", changed, 3).back();
+  wipe(a);
+  wipe(b);
+  run("new", first, 2);
+  for (int start = 0; start < 2; ++start) {
+    const Sink& sink = b.open_sink(at_place(kAccepting));
+    SendStream& sender = a.open_sender(b, at_place(kAccepting));
+    bed.run_for(1s);
+    EXPECT_THAT([&] { flush_of(sender); }, throws_error(ErrorCode::diverged, "has a record"));
+    EXPECT_THAT([&] { sender.send({second}); }, throws_error(ErrorCode::diverged, "has a record"));
+    bed.run_for(1s);
+    EXPECT_THAT(sink.messages, testing::IsEmpty());
+    a.restart();
+    b.restart();
+  }
+}
+
+TEST_F(Resuming, SeeksBeforeItsHistoryOnlyToBytesOfItsVersion) {
+  const Cursor of_another_run = run("old", std::vector(1, std::byte{1}), 3).back();
+  wipe(a);
+  wipe(b);
+  const std::vector text(1, std::byte{2});
+  const Cursor own = run("new", text, CommitHistory::kMaxCommits + 1000)[2];
+  for (const Cursor& checkpoint : {of_another_run, own}) {
+    a.restart();
+    wipe(b);
+    place = checkpoint;
+    const Sink& sink = b.open_sink(at_place(kAccepting));
+    SendStream& sender = a.open_sender(b, kAccepting);
+    bed.run_until([&] {
+      if (sender.seek_request()) despite_exceptions([&] { sender.seek(*sender.seek_request()); });
+      if (!failure_of(sender) && !sender.seek_request() && sender.queued() == place) sender.send({text});
+      return !sink.messages.empty();
+    });
+    EXPECT_EQ(sink.messages.size(), checkpoint == own ? 1 : 0);
+    EXPECT_EQ(failure_of(sender), checkpoint == own ? std::nullopt : std::optional(ErrorCode::diverged));
+  }
+}
+
+TEST_F(Resuming, TakesTheVersionFromTheReceiversCursorIfBothStatesAreLost) {
+  place = run("monday", first, 1).back();
+  for (const auto& [version, name] : {std::pair("tuesday", "s"), {"monday", "t"}, {"monday", "s"}}) {
+    wipe(a);
+    wipe(b);
+    a.source_version = version;
+    const Sink& sink = b.open_sink(at_place(kAccepting), name);
+    SendStream& sender = a.open_sender(b, at_place(kAccepting), name);
+    sender.send({second});
+    bed.run_for(5s);
+    const bool is_own = a.source_version == "monday" && name == std::string("s");
+    EXPECT_EQ(sink.messages.size(), is_own ? 1 : 0) << version << name;
+    EXPECT_EQ(failure_of(sender), is_own ? std::nullopt : std::optional(ErrorCode::diverged));
+  }
+}
+
+TEST_F(Resuming, SavesAnAddedVersionWhileItIsStillBehindItsReceiver) {
+  deliver_first("");
+  const sim::SimulatedDisk::Files behind = a.host.disk().files();
+  a.checks_source = true;
+  b.open_sink(kDurable);
+  SendStream& earlier = a.open_sender(b, kDurable);
+  for (int count = 0; count < 3; ++count) earlier.send({second}), bed.run_for(100ms);
+  a.host.kill();
+  a.host.disk().replace(behind);
+  a.source_version = "monday";
+  for (const uint64_t count : {2, 3}) {
+    a.restart();
+    a.checks_source = count == 2;
+    SendStream& sender = a.open_sender(b, kDurable);
+    sender.send({second});
+    EXPECT_NE(bed.run_until([&] { return sender.acknowledged().messages == count; }), kForever) << count;
+  }
 }
 
 TEST_F(Resuming, NeedsNothingOfASenderThatQueuesEverythingAgain) {
@@ -120,13 +238,13 @@ TEST_F(Resuming, NeedsNothingOfASenderThatQueuesEverythingAgain) {
 TEST_F(Resuming, DoesNotFinishAgainForASourceThatIsNotShown) {
   deliver_first("");
   SendStream& earlier = a.open_sender(b, kDurable);
-  show(first);
+  show(earlier, first);
   ASSERT_TRUE(delivers_second(earlier, b.open_sink(kDurable)));
   a.restart();
   SendStream& sender = a.open_sender(b, kDurable);
-  show(second, show(changed));
-  EXPECT_THAT([&] { sender.finish(); }, kAsksForTheSource);
-  show(second, show(first));
+  show(sender, second, show(sender, changed));
+  EXPECT_THAT([&] { sender.finish(); }, kFindsOtherBytes);
+  show(sender, second, show(sender, first));
   EXPECT_NO_THROW(sender.finish());
 }
 
@@ -136,9 +254,9 @@ TEST_F(Resuming, DoesNotSeekOnTheRequestsOwnDigest) {
   const Sink& sink = b.open_sink(kAccepting);
   SendStream& sender = a.open_sender(b, kAccepting);
   await_seek_request(sender);
-  show(changed);
-  EXPECT_THAT([&] { sender.seek(place); }, kAsksForTheSource);
-  show(first);
+  show(sender, changed);
+  EXPECT_THAT([&] { sender.seek(place); }, kFindsOtherBytes);
+  show(sender, first);
   sender.seek(place);
   EXPECT_TRUE(delivers_second(sender, sink));
 }
@@ -188,14 +306,14 @@ TEST_F(Resuming, BelievesNoVersionThatBothEndsHaveForgotten) {
     b.open_sink(at_place(kAccepting));
     SendStream& sender = a.open_sender(b, kAccepting);
     await_seek_request(sender);
-    EXPECT_THAT([&] { sender.seek(place); }, throws_error(ErrorCode::diverged, "`extend_digest`"));
+    EXPECT_THAT([&] { sender.seek(place); }, throws_error(ErrorCode::diverged, "`show_source`"));
     a.restart();
     b.restart();
   }
   const Sink& sink = b.open_sink(at_place(kAccepting));
   SendStream& sender = a.open_sender(b, kAccepting);
   await_seek_request(sender);
-  show(first);
+  show(sender, first);
   sender.seek(place);
   EXPECT_TRUE(delivers_second(sender, sink));
 }
@@ -226,7 +344,7 @@ TEST_F(Resuming, BelievesNoVersionOfAReceiverWithOtherBytes) {
   place = sink.stream->committed();
   SendStream& sender = a.open_sender(stranger, kAccepting);
   await_seek_request(sender);
-  EXPECT_THAT([&] { sender.seek(place); }, throws_error(ErrorCode::diverged, "`extend_digest`"));
+  EXPECT_THAT([&] { sender.seek(place); }, throws_error(ErrorCode::diverged, "`show_source`"));
 }
 
 TEST_F(Resuming, BelievesTheReceiversVersionAtAPlaceWithinOneOfItsCommits) {
@@ -275,7 +393,7 @@ TEST_F(Resuming, KeepsTheFirstVersionThatAStreamIsGiven) {
   a.source_version = "monday";
   const Sink& sink = b.open_sink(kDurable);
   SendStream& sender = a.open_sender(b, kDurable);
-  show(first);
+  show(sender, first);
   sender.send({second});
   bed.run_for(1s);
   EXPECT_EQ(sink.messages, std::vector(1, second));

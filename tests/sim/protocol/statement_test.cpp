@@ -1,4 +1,5 @@
 // What a durable stream must say about its processes before it may open.
+#include "durable/lease.h"
 #include "protocol/two_machines.h"
 #include "support/throws_error.h"
 
@@ -43,11 +44,18 @@ TEST_F(StreamStatement, MustBeOfOneKindAtBothEnds) {
       const Sink& sink = b.open_sink(*receivers, name);
       SendStream& sender = a.open_sender(b, *senders, name);
       send_all(sender);
-      bed.run_for(1s);
+      bed.run_for(senders == &kSharing && receivers == &kSharing ? kSuccessorsWait + 1s : 1s);
       EXPECT_EQ(sink.messages.size(), senders == receivers ? messages.size() : 0) << name;
       EXPECT_EQ(failure_of(sender), senders == receivers ? std::nullopt : std::optional(ErrorCode::incompatible));
     }
   }
+}
+
+TEST_F(StreamStatement, OfAnotherKindIsToldAtOnceThoughOnlyThatKindHasAName) {
+  b.open_sink(kCounting);
+  const SendStream& sender = a.open_sender(b, kDurable);
+  bed.run_for(100ms);
+  EXPECT_EQ(failure_of(sender), ErrorCode::incompatible);
 }
 
 TEST_F(StreamStatement, MayChangeWhenBothEndsRestartOnTheirFolders) {
@@ -74,7 +82,7 @@ TEST_F(StreamStatement, OfAnotherKindCountsAfresh) {
     bed.run_for(5s);
   }
   const SendStream& successor = other.open_sender(b, kSharing);
-  bed.run_for(1s);
+  bed.run_for(kSuccessorsWait + 1s);
   EXPECT_EQ(successor.state(), StreamState::flowing);
 }
 

@@ -94,6 +94,47 @@ TEST_F(Succession, NoPauseOrJumpOfAClockFencesAnEndThatHasNoSuccessor) {
   }
 }
 
+TEST_F(Succession, PairWithAttemptsEndsIfItWasFrozenForLongerThanItsTimeout) {
+  a.no_rivals = b.no_rivals = false;
+  for (const bool is_suspended : {false, true}) {
+    for (const Duration pause : {29s, 31s}) {
+      start_afresh(at_attempt(0, 0));
+      for (Machine* machine : {&a, &b}) machine->host.pause();
+      bed.run_for(pause);
+      for (Machine* machine : {&a, &b})
+        is_suspended ? machine->host.resume_from_suspension(pause) : machine->host.resume();
+      if (!failure_of(*sender)) sender->send({messages[0]});
+      bed.run_for(1s);
+      EXPECT_EQ(sink->messages.size(), messages.size() + (pause < 30s));
+      for (const Stream* end : std::array<const Stream*, 2>{sender, sink->stream.get()})
+        EXPECT_EQ(failure_of(*end), pause < 30s ? std::nullopt : std::optional(ErrorCode::fenced));
+    }
+  }
+}
+
+TEST_F(Succession, SenderThatWakesWithoutAttemptsWaitsWhileALaterOneIsHeard) {
+  const SendStream& elder = other.open_sender(b, kAccepting);
+  other.host.pause();
+  bed.run_for(1s);
+  deliver_all(kAccepting);
+  other.host.resume();
+  bed.run_for(2s);
+  EXPECT_EQ(elder.state(), StreamState::opening);
+  deliver_more();
+}
+
+TEST_F(Succession, AcceptingReceiverServesItsSenderAgainOnAStateFromItsFormerAddress) {
+  deliver_all(kAccepting);
+  b.host.kill();
+  for (const bool has_state : {false, true}) {
+    a.restart();
+    has_state ? replace_disk(other, b.host.disk().files()) : wipe(other);
+    sink = &other.open_sink(kAccepting);
+    sender = &a.open_sender(other, kAccepting);
+    deliver_more();
+  }
+}
+
 TEST_F(Succession, SenderOnAnotherFolderIsToldWhatToAddAndDisturbsNobody) {
   for (const bool is_copy : {true, false}) {
     for (const bool accepts : {true, false}) {

@@ -117,7 +117,7 @@ class Testbed {
   Machine& add_machine(Duration timer_lateness = {}, int lanes = 1) {
     routes_.push_back({add_port()});
     Machine& machine = machines_.emplace_back(fabric_, *crypto_, timer_lateness, lanes);
-    machine.host.disk().share(attempts_);
+    machine.host.disk().shared_view().mount(shared_files);
     return machine;
   }
 
@@ -159,6 +159,7 @@ class Testbed {
     while (count-- > 0) route.insert(route.begin(), add_port());
   }
 
+  const std::shared_ptr<sim::SharedStore> shared_files = std::make_shared<sim::SharedStore>();
   /// Sees each packet that a machine sends, and drops it by returning false.
   std::function<bool(const sim::Datagram&)> filter;
 
@@ -171,7 +172,6 @@ class Testbed {
   }
 
   std::unique_ptr<Crypto> crypto_;
-  std::shared_ptr<std::map<std::string, uint32_t>> attempts_ = std::make_shared<std::map<std::string, uint32_t>>();
   bool injecting_ = false;
   std::vector<std::vector<sim::PortId>> routes_;  // By destination.
   sim::EventQueue queue_{256us};

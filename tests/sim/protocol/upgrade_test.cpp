@@ -40,7 +40,7 @@ class Upgrade : public testing::TestWithParam<std::string>, protected TwoMachine
     send_rest();
   }
   void send_rest() {
-    a.transport->extend_digest(0, ByteSpan(source).first(sender->queued().bytes));
+    sender->show_source(0, ByteSpan(source).first(sender->queued().bytes));
     while (sender->queued().messages < 3) sender->send({ByteSpan(source).subspan(sender->queued().bytes, 1000)});
     if (!sender->queued().ended) sender->finish();
   }
@@ -134,7 +134,7 @@ TEST_P(Upgrade, LetsAProgramCheckItsSourceOnceTheReceiverHasConverted) {
   sender = &a.open_sender(b, kSeekable, "file");
   EXPECT_EQ(sender->peer_details().crc_bytes, place.bytes);
   bed.run_for(100ms);
-  a.transport->extend_digest(0, ByteSpan(source).first(place.bytes));
+  sender->show_source(0, ByteSpan(source).first(place.bytes));
   sender->seek(place);
   send_rest();
   expect_whole(had_finished() ? 0 : 1, end_after({}));
@@ -266,7 +266,7 @@ TEST_P(UpgradeWithFingerprint, ResumesAProgramThatChecksItsSourceAndStatesNothin
   a.source_version = "";
   sink = &b.open_sink(kDurable, "file");
   sender = &a.open_sender(b, kDurable, "file");
-  ASSERT_EQ(a.transport->extend_digest(0, ByteSpan(source).first(sender->queued().bytes)), sender->queued().digest);
+  ASSERT_EQ(sender->show_source(0, ByteSpan(source).first(sender->queued().bytes)), sender->queued().digest);
   send_rest();
   expect_whole(had_finished() ? 0 : 1, end_after({}));
 }

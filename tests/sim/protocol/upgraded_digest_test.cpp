@@ -49,8 +49,16 @@ class UpgradedDigest : public DeliveredStream {
     reopen_sender(b, options, place);
     a.checks_source = false;
   }
+  /// No version is on record for the bytes of an earlier release. A change is left for the later checks to find.
+  void show_source() {
+    const uint64_t later = std::exchange(changed, UINT64_MAX);
+    const Cursor place = sender->seek_request().value_or(sender->queued());
+    sender->show_source(0, first(place.messages - place.ended));
+    changed = later;
+  }
   void send_until(uint64_t count) {
     bed.run_for(kSuccessorsWait + 50ms);
+    if (shows_source) show_source();
     if (sender->seek_request()) sender->seek(own_cursor(sender->seek_request()->messages));
     const std::vector<std::byte> bytes = first(count);
     while (sender->queued().messages < count && !failure_of(*sender)) {
@@ -101,6 +109,7 @@ class UpgradedDigest : public DeliveredStream {
   }
 
   uint64_t changed = UINT64_MAX;
+  bool shows_source = true;
 };
 
 TEST_F(UpgradedDigest, SenderThatRepeatsAChangedRecordDiverges) {
@@ -234,6 +243,7 @@ TEST_F(UpgradedDigest, EmptyReceiverIsRepairedOnlyOnceTheSendersStateIsRemoved) 
 }
 
 TEST_F(UpgradedDigest, SameRecordsPassWhicheverStatesAreLost) {
+  shows_source = false;
   accept_new_peers();
   uint64_t count = 4;
   upgrade_and_deliver(count);
@@ -464,6 +474,7 @@ TEST_F(UpgradedDigest, SendersFingerprintResumesOnAnOldStateThoughItsReceiverIsF
     sink = &b.open_sink({.durable = true, .resume_from = cursors[1], .seekable = is_seekable});
     sender = &a.open_sender(b, {.durable = true, .resume_from = cursors[0], .seekable = is_seekable});
     ASSERT_EQ(own_cursor(4), cursors[0]);
+    show_source();
     for (size_t at = cursors[0].bytes; at < bytes.size(); at += kRecordSize)
       sender->send(Payload::copy_of(ByteSpan(bytes).subspan(at, kRecordSize)));
     bed.run_for(kSuccessorsWait + 1s);
@@ -530,6 +541,7 @@ TEST_F(UpgradedDigest, ReceiverThatIsRestoredToBeforeItsConversionIsNotRepaired)
     restart_receiver(kSeekable);
     bed.run_for(1s);
     if (is_changed) changed = 5;
+    show_source();
     sender->seek(own_cursor(6));
     EXPECT_EQ(failure_of(*sender), is_changed ? ErrorCode::diverged : ErrorCode::history_lost);
     EXPECT_EQ(sender->acknowledged(), Cursor{});

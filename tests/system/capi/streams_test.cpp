@@ -241,7 +241,8 @@ TEST_F(CStreams, ADurableStreamResumesWithItsDigest) {
   EXPECT_EQ(place.messages, 1);
   EXPECT_EQ(place.digest, digest);
   EXPECT_EQ(taketurns_sender_send(sender_, "two", 3, kPatient), TAKETURNS_INVALID_ARGUMENT);
-  ASSERT_OK(taketurns_extend_digest(here_, "one", 3, &(digest = 0)));
+  ASSERT_OK(taketurns_sender_show_source(sender_, "one", 3, &(digest = 0)));
+  EXPECT_EQ(place.digest, digest);
   deliver("two");
   EXPECT_EQ(message_.end.messages, 2);
 }

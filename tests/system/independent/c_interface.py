@@ -136,11 +136,6 @@ class Endpoint:
         options = EndpointOptions(ctypes.addressof(key), listen.encode(), folder, mtu=mtu)
         self.handle = create("endpoint_open_sized", size_of(options), byref(options))
 
-    def extend_digest(self, digest: int, data: Buffer) -> int:
-        extended = c_uint64(digest)
-        call("extend_digest", self.handle, *span(data), byref(extended))
-        return extended.value
-
     def open_sender(self, peer: str, name: str, source_version: str = "", **options: object) -> "Sender":
         given = StreamOptions(source_version=source_version.encode(), **options)
         handle = create("sender_open_sized", size_of(given), self.handle, peer.encode(), name.encode(), byref(given))
@@ -186,6 +181,11 @@ class Sender(Stream):
             return self.place("sender_seek_request")
         except InvalidArgumentError:
             return None
+
+    def show_source(self, digest: int, data: Buffer) -> int:
+        extended = c_uint64(digest)
+        call("sender_show_source", self.handle, *span(data), byref(extended))
+        return extended.value
 
     def seek(self, place: Cursor) -> None:
         call("sender_seek", self.handle, c_cursor(place))

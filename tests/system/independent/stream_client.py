@@ -34,10 +34,10 @@ def payload(stream: int, number: int) -> memoryview:
     return pool[offset : offset + size]
 
 
-def digest_before(place: taketurns.Cursor, stream: int) -> int:
+def digest_before(sender: taketurns.Sender, place: taketurns.Cursor, stream: int) -> int:
     digest = 0
     for number in range(place.messages - place.ended):
-        digest = endpoint.extend_digest(digest, payload(stream, number))
+        digest = sender.show_source(digest, payload(stream, number))
     return digest
 
 
@@ -49,14 +49,14 @@ def open_sender(stream: int, **own: Any) -> taketurns.Sender:
         plan["peer"], f"s{stream}", queue_limit=plan["queue_limit"], source_version=version, **own, **options
     )
     if shows or plan.get("loses_state"):
-        digest_before(sender.queued, stream)
+        digest_before(sender, sender.queued, stream)
     return sender
 
 
 def seek(sender: taketurns.Sender, stream: int) -> None:
     wanted = sender.seek_request
     if wanted is not None:
-        digest = digest_before(wanted, stream)
+        digest = digest_before(sender, wanted, stream)
         with contextlib.suppress(taketurns.InvalidArgumentError):  # The request has changed meanwhile.
             sender.seek(wanted._replace(digest=digest))
 

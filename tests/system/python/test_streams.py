@@ -196,10 +196,14 @@ def reopened_sender(ends, first, **options):
 
 def test_a_sender_resumes_only_once_it_has_shown_its_source(ends):
     sender, receiver = reopened_sender(ends, {})
-    ends[0].extend_digest(0, b"ONE")
-    with pytest.raises(taketurns.InvalidArgumentError, match="`extend_digest`.*`source_version`"):
+    ends[0].extend_digest(0, b"one")
+    with pytest.raises(taketurns.InvalidArgumentError, match="`show_source`.*`extend_digest`.*`source_version`"):
         sender.send(b"two")
-    assert ends[0].extend_digest(0, b"one") == sender.queued.digest
+    sender.show_source(0, b"ONE")
+    for call in (lambda: sender.send(b"two"), sender.flush):
+        with pytest.raises(taketurns.InvalidArgumentError, match="are not the ones"):
+            call()
+    assert sender.show_source(0, b"one") == sender.queued.digest
     assert deliver(sender, receiver, b"two").end.messages == 2
 
 

@@ -70,6 +70,7 @@ def valid_calls(folder):
                 "try_send": {"data": b"", "copy": True},
                 "is_acknowledged": {"place": message.end},
                 "seek": {"place": message.end},
+                "show_source": {"digest": 0, "data": b""},
                 "abort": {"reason": "test"},
             },
         ),

@@ -4,9 +4,11 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <future>
 #include <thread>
 
-#include "disk/attempt_files.h"
+#include "disk/uncached_files.h"
+#include "durable/attempt_files.h"
 #include "durable/cursor_file.h"
 #include "engine/application_transport.h"
 #include "os/descriptor.h"
@@ -49,21 +51,62 @@ TEST(FolderDisk, FolderKeepsItsNameWhenItIsMovedAndNotWhenItIsCopied) {
   EXPECT_NE(FolderDisk(folder / "state", wake_nobody).folder(), first);
 }
 
-TEST(AttemptFiles, GiveEachNumberOnceAndEndAllButTheLast) {
+TEST(AttemptFiles, GiveNoNumberTwiceAndEndAllButTheLast) {
   const TemporaryFolder folder;
-  std::array<std::atomic<int>, 100> takers{};
+  UncachedFiles files;
+  AttemptFiles attempts(files, folder / "own");
+  const std::atomic<bool> never = false;
+  std::array<Attempt, 100> taken{};
   {
     std::array<std::jthread, 4> threads;
-    for (std::jthread& thread : threads) {
-      thread = std::jthread([&] {
-        for (int i = 0; i < 25; ++i) ++takers.at(take_attempt_in(folder / "own", folder / "peer").own);
+    for (size_t first = 0; first < threads.size(); ++first) {
+      threads[first] = std::jthread([&, first] {
+        for (uint64_t token = first; token < taken.size(); token += 4)
+          taken[token] = {attempts.take(token, never).number, token};
       });
     }
   }
-  for (const std::atomic<int>& count : takers) EXPECT_EQ(count, 1);
-  EXPECT_EQ(take_attempt_in(folder / "peer", folder / "own").peer, 99);
-  require_latest_attempt(folder / "own", 99);
-  EXPECT_THAT([&] { require_latest_attempt(folder / "own", 98); }, throws_error(ErrorCode::fenced, "later attempt"));
+  std::ranges::sort(taken, {}, &Attempt::number);
+  EXPECT_EQ(std::ranges::adjacent_find(taken, {}, &Attempt::number), taken.end());
+  for (const Attempt& attempt : taken)
+    EXPECT_EQ(attempts.standing_of(attempt), attempt == taken.back() ? Standing::latest : Standing::replaced);
+}
+
+// That release left each file empty.
+TEST(AttemptFiles, GoOnFromThoseOfRelease06) {
+  const TemporaryFolder folder;
+  std::filesystem::create_directory(folder / "own");
+  for (const char* name : {"own/0", "own/1", "own/2"}) std::ofstream(folder / name).close();
+  UncachedFiles files;
+  AttemptFiles attempts(files, folder / "own");
+  EXPECT_EQ(attempts.standing_of({1, 7}), Standing::replaced);
+  EXPECT_EQ(attempts.standing_of({2, 7}), Standing::latest);
+  EXPECT_EQ(attempts.take(8, false).number, 3);
+  EXPECT_EQ(attempts.standing_of({2, 7}), Standing::replaced);
+  EXPECT_EQ(attempts.standing_of({3, 8}), Standing::latest);
+}
+
+TEST(AttemptFiles, CanBeReadByWhoeverCanReadTheFolderAbove) {
+  const TemporaryFolder folder;
+  std::filesystem::permissions(folder.path(), std::filesystem::perms::all);
+  UncachedFiles files;
+  const mode_t before = umask(077);
+  AttemptFiles(files, folder / "own").take(1, false);
+  umask(before);
+  EXPECT_EQ(std::filesystem::status(folder / "own").permissions(), std::filesystem::perms(0755));
+  EXPECT_EQ(std::filesystem::status(folder / "own/0").permissions(), std::filesystem::perms(0644));
+}
+
+TEST(SharedFolderThreads, ServeAnOpeningWhileRoutineWorkHangs) {
+  using Urgency = SharedFolders::Urgency;
+  std::promise<void> end_of_hang;
+  std::promise<void> opened;
+  SharedFolderThreads threads(wake_nobody);
+  const auto hang = [end = end_of_hang.get_future().share()](SharedFiles&) { end.wait(); };
+  for (int count = 0; count < 100; ++count) threads.run(Urgency::routine, hang, expect_success);
+  threads.run(Urgency::opening, [&](SharedFiles&) { opened.set_value(); }, expect_success);
+  EXPECT_EQ(opened.get_future().wait_for(std::chrono::seconds(60)), std::future_status::ready);
+  end_of_hang.set_value();
 }
 
 TEST(FolderDisk, ReadsSeeEarlierWritesInOrder) {

@@ -86,7 +86,7 @@ TEST_F(SenderWaits, APlaceThatIsReadWhileASeekIsRequestedCoversTheDroppedMessage
   receiver_.reset();
   sender_ = left_.open_sender(address_, "stream",
                               {{.durable = true, .no_rivals = true, .resume_from = first, .seekable = true}});
-  ASSERT_EQ(left_.extend_digest(0, message_), first.digest);
+  ASSERT_EQ(sender_->show_source(0, message_), first.digest);
   sender_->send(ByteVector(10), kPatient);
   receiver_ = right_.open_receiver("stream", {seekable_});
   left_.wait_until([&] { return sender_->seek_request().has_value(); }, kPatient);

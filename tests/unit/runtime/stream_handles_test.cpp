@@ -171,7 +171,7 @@ TEST_F(StreamHandles, FlushNoOtherBytesThanThoseDelivered) {
   sender_.reset();
   sender_ =
       left_.open_sender(right_.address(), "stream", {{.durable = true, .no_rivals = true, .resume_from = steps[0]}});
-  ASSERT_EQ(left_.extend_digest(0, random_bytes(100, 0)), steps[0].digest);
+  ASSERT_EQ(sender_->show_source(0, random_bytes(100, 0)), steps[0].digest);
   sender_->send(random_bytes(100, 99), kPatient);
   EXPECT_THAT([&] { sender_->flush(kPatient); }, throws_error(ErrorCode::diverged));
   EXPECT_EQ(sender_->acknowledged(), steps[0]);
@@ -192,7 +192,7 @@ TEST_F(StreamHandles, ResumeFromWhatWasQueuedAtAFlush) {
   };
   const Cursor without_digest{flushed.messages, flushed.bytes};
   resume(without_digest);
-  ASSERT_EQ(left_.extend_digest(0, random_bytes(100)), sender_->queued().digest);
+  ASSERT_EQ(sender_->show_source(0, random_bytes(100)), sender_->queued().digest);
   sender_->send(random_bytes(200), kPatient);
   receiver_->commit(expect_message(random_bytes(200)), kPatient);
   EXPECT_THAT([&] { resume({3, 400}); }, throws_error(ErrorCode::invalid_argument, "no digest"));

@@ -69,7 +69,7 @@ class End:
         size = digest = 0
         for earlier in range(min(messages, count)):
             size += len(data := self.source(earlier))
-            digest = self.endpoint.extend_digest(digest, data)
+            digest = self.stream.show_source(digest, data)
         return tt.Cursor(messages, size, digest, messages > count)
 
     def send_all(self):

@@ -69,7 +69,7 @@ class SendingApplication final : public Application {
     if (facts().states_source_version && setup_.faults_are_on && whims_.chance(0.8)) return;
     const ByteSpan bytes = source_->bytes().first(std::min<size_t>(place.bytes, source_->bytes().size()));
     const size_t half = whims_.below(bytes.size() + 1);
-    setup_.transport.extend_digest(setup_.transport.extend_digest(0, bytes.first(half)), bytes.subspan(half));
+    stream_->show_source(stream_->show_source(0, bytes.first(half)), bytes.subspan(half));
   }
 
   /// Makes a call that goes on from `place`, and returns whether the transport has allowed that.
@@ -406,6 +406,7 @@ void Application::observe() {
   }
   if (seen.is_over()) on_over();
   if (!status.error) return;
+  seen.longest_absence = seen.all_clock_jumps + std::max(setup_.queue.now() - seen.first_paused, Duration{});
   setup_.stream.failure.on_failed(seen, *status.error);
   if (status.error->code() == ErrorCode::fenced) return reopen_if_latest();
   if (setup_.random.chance(0.3)) return;

@@ -41,7 +41,9 @@ class Application {
   CheckedStream& stream() { return setup_.stream; }
   void note_clock_jump(Duration step) {
     if (incarnation_->first_flowed == kNever) incarnation_->clock_jumps += step;
+    incarnation_->all_clock_jumps += step;
   }
+  void note_pause() { incarnation_->first_paused = std::min(incarnation_->first_paused, setup_.queue.now()); }
   void mark_superseded() { incarnation_->superseded = true; }
   /// Destroys the stream, if it is open, and opens it again.
   void open();

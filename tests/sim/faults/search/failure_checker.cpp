@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "durable/lease.h"
+
 namespace taketurns::faults {
 namespace {
 
@@ -42,7 +44,12 @@ void FailureChecker::on_finished(const Incarnation& end, const Cursor& queued) {
 void FailureChecker::on_failed(const Incarnation& end, const Error& error) {
   const std::string_view cause = to_string(error.code());
   findings_.reach(fmt::format("{} failed: {}", end.role == kSender ? "sender" : "receiver", cause));
-  if (says(error, "neither end has a record") && stream_.ends[kReceiver].lost_state()) return;
+  if (says(error, "another `source_version`")) findings_.reach("version refused");
+  const EndCase& receiver = stream_.ends[kReceiver];
+  if (says(error, "neither end has a record") && receiver.lost_state()) return;
+  if (says(error, "was frozen for") && stream_.statement == Statement::attempts &&
+      end.longest_absence > std::max(stream_.ends[end.role].timeout, kSuccessorsWait))
+    return;
   if (gave_up_a_flush(stream_, error) || really_happened(end, error.code())) return;
   if (error.code() == ErrorCode::fenced && stream_.lacks_a_statement() && says(error, "`attempt`"))
     return findings_.reach("refused without a statement");

@@ -192,6 +192,12 @@ void Node::jump_clock() {
   }
 }
 
+void Node::note_pause() {
+  if (const auto applications = present().applications.lock()) {
+    for (const auto& application : *applications) application->note_pause();
+  }
+}
+
 void Node::check_invariants() {
   for (const Machine& machine : machines_) {
     if (machine.applications.expired()) continue;

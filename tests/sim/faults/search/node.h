@@ -57,6 +57,7 @@ class Node {
   void reopen_a_stream();
   void abort_a_stream();
   void jump_clock();
+  void note_pause();
   /// Tells the failure checkers how long each of its ends has heard nothing.
   void report_silences();
   void check_invariants();

@@ -167,6 +167,7 @@ class Trial {
   std::function<void()> freeze(Node& node) {
     sim::Host& host = node.host();
     host.pause();
+    node.note_pause();
     for (Node& each : nodes_) each.report_silences();
     return [&host] { host.resume(); };
   }

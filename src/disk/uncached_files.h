@@ -1,0 +1,18 @@
+#pragma once
+
+#include "platform/platform.h"
+
+namespace taketurns {
+
+/// SharedFiles on a real file system. What it makes can be read by all who can read the folder above, whatever the
+/// umask, since the two ends of a stream may run as different users.
+class UncachedFiles final : public SharedFiles {
+ public:
+  void make_folder(const std::string& folder) override;
+  std::vector<std::string> list(const std::string& folder) override;
+  bool create(const std::string& file, std::string_view text) override;
+  std::optional<std::string> read(const std::string& file) override;
+  void overwrite(const std::string& file, std::string_view text) override;
+};
+
+}  // namespace taketurns

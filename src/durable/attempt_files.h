@@ -1,0 +1,47 @@
+// The attempts of one end of a stream, as files named 0, 1, 2 and so on, in a folder that hosts share. Each holds its
+// opening's token until a successor overwrites it. These calls block, and throw Error(storage).
+#pragma once
+
+#include <atomic>
+
+#include "platform/platform.h"
+
+namespace taketurns {
+
+struct Attempt {
+  uint32_t number = 0;
+  uint64_t token = 0;  // The incarnation that took it.
+
+  bool operator==(const Attempt&) const = default;
+};
+
+/// What the folder says of an attempt.
+enum class Standing : uint8_t { latest, replaced, absent };
+
+class AttemptFiles {
+ public:
+  struct Taken {
+    uint32_t number = 0;
+    std::vector<uint32_t> ended;  // The attempts that were the latest until now.
+  };
+
+  AttemptFiles(SharedFiles& files, std::string folder) : files_(files), folder_(std::move(folder)) {}
+
+  /// Takes a number that no other process gets, and ends all earlier attempts. Once `is_cancelled`, it ends no more.
+  Taken take(uint64_t token, const std::atomic<bool>& is_cancelled);
+  Standing standing_of(const Attempt& attempt);
+  /// A receiver that finds itself replaced says how many messages it may have acted on, for its successor to read.
+  void leave_count(uint32_t number, uint64_t messages);
+  uint64_t count_left_by(uint32_t number);
+
+ private:
+  std::string file_of(uint32_t number) const;
+  /// In rising order.
+  std::vector<uint32_t> numbers();
+  std::vector<uint32_t> end_attempts(std::span<const uint32_t> earlier, const std::atomic<bool>& is_cancelled);
+
+  SharedFiles& files_;
+  const std::string folder_;
+};
+
+}  // namespace taketurns
