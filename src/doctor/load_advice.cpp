@@ -64,7 +64,7 @@ Finding judge_sharing(const Direction& way) {
                                        to_string(load.queue), to_string(*load.marked_queue));
   if (*load.marked_queue > load.queue / 2) {
     return {"sharing", Verdict::ok,
-            text + " So jobs between these hosts share one queue. A queue for each host would not show here."};
+            text + " So ports share one queue. Two hosts cannot show whether other hosts share it too."};
   }
   return {"sharing", Verdict::note,
           text + " So ports have separate queues, as under fq_codel, and jobs find their turns slowly or not at all.",
@@ -83,9 +83,11 @@ std::optional<Finding> judge_early_drops(const Load& load) {
 
 std::optional<Finding> judge_packet_limit(const Direction& way, const Load& load) {
   const std::optional<Load>& half = way.half_size_load;
-  if (!half || !half->saturated() || half->overran_receiver || half->was_interrupted ||
-      half->delivery_rate > load.delivery_rate * (0.5 * kRateTolerance))
+  if (!half || half->overran_receiver || half->delivery_rate > load.delivery_rate * (0.5 * kRateTolerance))
     return std::nullopt;
+  if (half->was_interrupted || !half->saturated())
+    return Finding{"packets", Verdict::unknown,
+                   "The doctor had too little of its core to look for a limit on packets."};
   return Finding{"packets", Verdict::change,
                  fmt::format("Packets of half the size carry only {}, so the path limits packets and not bytes.",
                              to_string(half->delivery_rate)),

@@ -12,7 +12,7 @@ constexpr Duration kShortSpell = 30ms;
 constexpr Duration kLongSpell = 250ms;
 constexpr Duration kMiddlingSpell = 100ms;
 constexpr int kMaxLongSpells = 5;
-constexpr int kMaxRepeats = 3;
+constexpr int kMaxRepeats = 8;
 // A gap in sending lowers the measured rate by twice its part of the spell.
 constexpr Duration kMaxGap = kLongSpell / 12;
 constexpr Duration kBatchTime = 250us;
@@ -37,16 +37,14 @@ class Ramp {
       const Load trial = send_spell(rate, kShortSpell);
       if (!reached_limit(trial, rate)) continue;
       const Rate overload = std::clamp(trial.delivery_rate * 2, rate / 2, rate * 2);
-      Load load = send_spell(overload, kLongSpell);
-      for (int repeats = 0; load.was_interrupted && repeats < kMaxRepeats; ++repeats)
-        load = send_spell(overload, kLongSpell);
+      const Load load = send_unbroken_spell(overload, kLongSpell);
       if (reached_limit(load, overload) || ++long_spells == kMaxLongSpells) return load;
     }
   }
 
   Load in_half_size_packets(Rate path_rate) {
     const Bytes full = std::exchange(shape_.packet_size, shape_.packet_size * 0.5);
-    const Load load = send_spell(path_rate * kNearlyFull, kLongSpell);
+    const Load load = send_unbroken_spell(path_rate * kNearlyFull, kLongSpell);
     shape_.packet_size = full;
     return load;
   }
@@ -59,7 +57,7 @@ class Ramp {
     mark_ports_.assign(idle, shape_.ports.end());
     shape_.ports.erase(idle, shape_.ports.end());
     shape_.mark = mark_ports_.front().dscp;
-    const Load load = send_spell(path_rate * 2, kMiddlingSpell, kBatchTime / 4);
+    const Load load = send_unbroken_spell(path_rate * 2, kMiddlingSpell, kBatchTime / 4);
     mark_ports_ = (shape_ = whole).ports;
     return load;
   }
@@ -80,13 +78,20 @@ class Ramp {
     const Duration standing = std::max(from_wire(tally_.least_delay) - empty, Duration());
     if (load.marked_queue) result.plain_queue = *load.marked_queue + standing;
     if (tally_.has_plain) result.data_queue = load.queue + standing;
-    result.data_rate = send_spell(std::max(path_rate, light), kLongSpell).delivery_rate;
+    result.data_rate = send_unbroken_spell(std::max(path_rate, light), kLongSpell).delivery_rate;
     return result;
   }
 
  private:
   static bool reached_limit(const Load& load, Rate intended) {
     return load.saturated() || load.sent / load.duration < intended * kKeptPace;
+  }
+
+  Load send_unbroken_spell(Rate rate, Duration span, Duration batch_time = kBatchTime) {
+    Load load = send_spell(rate, span, batch_time);
+    for (int repeats = 0; load.was_interrupted && repeats < kMaxRepeats; ++repeats)
+      load = send_spell(rate, span, batch_time);
+    return load;
   }
 
   Load send_spell(Rate rate, Duration span, Duration batch_time = kBatchTime) {

@@ -2,6 +2,7 @@
 #include <atomic>
 #include <cstdlib>
 
+#include "os/cpu_quota.h"
 #include "runtime/endpoint_pair.h"
 
 namespace {
@@ -71,6 +72,14 @@ TEST_P(DataPath, AllocatesNothingForAPacketOrABatch) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Lanes, DataPath, testing::Values(1, 3));
+
+// A thread that polls does this every few seconds, and ten times a second under a quota.
+TEST(CpuQuota, IsReadWithoutAllocating) {
+  const size_t before = allocations;
+  cpu_quota();
+  times_throttled();
+  EXPECT_EQ(allocations, before);
+}
 
 }  // namespace
 }  // namespace taketurns

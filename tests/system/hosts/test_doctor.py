@@ -1,8 +1,11 @@
 """`taketurns doctor` between network namespaces that have real defects."""
 
+import contextlib
 import json
 import os
 import re
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -32,13 +35,24 @@ def doctor(host, *options, key="key", under=()):
     return host.start(*under, PROGRAM, "doctor", *(["--key", key] if key else []), *options)
 
 
-def examine(a, b, *options, to=HOST_2, listen="0.0.0.0:9000", load=False, under=()):
+def take_priority(process):
+    """A load of 100 Mbit/s takes a tenth of a core, which a busy machine may not spare. Only root may ask."""
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, process.pid, -20)
+
+
+def examine(a, b, *options, to=HOST_2, listen="0.0.0.0:9000", load=False, under=(), meanwhile=None):
     """Runs both ends, which must print the same and exit as their findings say."""
     options = ["--json", *options]
     ends = [
         doctor(b, "--listen", listen, *options, *([] if load else ["--no-load"]), under=under),
         doctor(a, "--to", to, *options, under=under),
     ]
+    if load:
+        for end in ends:
+            take_priority(end)
+    if meanwhile:
+        meanwhile(ends[1])
     (output, errors), (other_output, other_errors) = [end.communicate(timeout=PATIENCE) for end in ends]
     assert errors + other_errors == ""
     assert output == other_output
@@ -347,7 +361,33 @@ def test_limit_on_packets_is_told_from_one_on_bytes(world):
     shape(router, "port1", "100mbit", 300_000)
     report = examine(a, b, "--no-gso", load=True)
     assert [each["section"] for each in report.all["findings"] if each["topic"] == "packets"] == [FORWARD]
+    assert report.verdict("packets") == "change"
     assert report.back["load"]["drops_from"] > 15e6, "the shaper drops only when its 24 ms are full"
+
+
+def test_limit_on_packets_is_seen_although_the_sender_was_held_up(world):
+    router, a, b = world.routed(2)
+    router.filter("forward", ["iifname port1 limit rate over 8000/second burst 100 packets drop"])
+    shape(router, "port1", "100mbit", 300_000)
+    # The watcher waits for the first 20 packets of half the size in a row.
+    watch = """import os, signal, socket, sys, time
+tap, run = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(3)), 0
+print(flush=True)
+sender = int(input())
+while run < 20:
+    packet, (_, _, kind, *_) = tap.recvfrom(2000)
+    if kind == socket.PACKET_OUTGOING and len(packet) > 700:
+        run = run + 1 if len(packet) < 800 else 0
+os.kill(sender, signal.SIGSTOP)
+time.sleep(0.05)
+os.kill(sender, signal.SIGCONT)
+"""
+    watcher = a.start(sys.executable, "-c", watch, stdin=subprocess.PIPE)
+    take_priority(watcher)
+    watcher.stdout.readline()
+    report = examine(a, b, "--no-gso", load=True, meanwhile=lambda end: print(end.pid, file=watcher.stdin, flush=True))
+    assert watcher.wait(PATIENCE) == 0
+    assert report.verdict("packets") == "change"
 
 
 def test_core_that_is_shared_with_busy_processes(world):

@@ -134,6 +134,15 @@ TEST_F(Advice, ReceiverThatFallsBehindIsNoLimitOnPackets) {
   EXPECT_EQ(on("packets").text, "absent");
 }
 
+TEST_F(Advice, ALimitOnPacketsThatTheDoctorCouldNotReachIsUnknown) {
+  Load& half = way.half_size_load.emplace(load);
+  half.delivery_rate = kLinkRate / 2;
+  half.was_interrupted = true;
+  EXPECT_THAT(on("packets"), says(Verdict::unknown, "its core"));
+  half = {.duration = 250ms, .sent = load.sent, .arrived = load.sent, .delivery_rate = kLinkRate / 2};
+  EXPECT_THAT(on("packets"), says(Verdict::unknown, "its core"));
+}
+
 TEST_F(Advice, StatedClassMustKeepDataOutOfTcpsQueueAndGiveItAShare) {
   EXPECT_EQ(on("class").text, "absent");
   settings.own_class = true;
