@@ -32,6 +32,7 @@ install(DIRECTORY taketurns ../torch/taketurns_torch DESTINATION . ${in_wheel} O
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include include DESTINATION taketurns ${in_wheel})
 install(FILES ${PROJECT_SOURCE_DIR}/src/base/per_process.h ${PROJECT_SOURCE_DIR}/src/base/despite_exceptions.h
               ${PROJECT_SOURCE_DIR}/src/base/prepare_to_throw.h ${PROJECT_SOURCE_DIR}/src/base/steady_condition.h
+              ${PROJECT_SOURCE_DIR}/src/base/uncancellable.h
         DESTINATION taketurns/include/base ${in_wheel})
 install(TARGETS taketurns_python LIBRARY DESTINATION taketurns ${in_wheel})
 install(TARGETS taketurns_shared LIBRARY DESTINATION taketurns/lib ${in_wheel} NAMELINK_SKIP)
