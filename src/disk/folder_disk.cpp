@@ -102,7 +102,7 @@ FolderDisk::FolderDisk(std::filesystem::path folder, std::function<void()> wake,
       queue_(std::make_shared<Queue>(std::move(folder), std::move(wake))),
       shared_(queue_->wake),
       lock_(name_of(read_boot(), queue_->folder.value().inode())),
-      folder_(name_of(0, queue_->folder.value().birth())) {}
+      folder_(queue_->folder.value().lasting_name()) {}
 
 Duration FolderDisk::uptime() const { return clock_.from_real(Time(time_since_boot())).time_since_epoch(); }
 

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "durable/cursor_file.h"
+#include "durable/digest.h"
 
 namespace taketurns {
 namespace {
@@ -64,7 +65,7 @@ StateFolder::~StateFolder() {
   flock(folder_.get(), LOCK_UN);
 }
 
-// The folder's own lock survives a cleaner that removes the empty lock file. Only the file's lock reaches other hosts
+// The folder's own lock survives a cleaner that removes the lock file. Only the file's lock reaches other hosts
 // on a network file system.
 void StateFolder::lock() {
   lock_ = Descriptor::open_private_file(
@@ -101,6 +102,22 @@ std::array<uint64_t, 2> StateFolder::birth() const {
       statx(folder_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) == 0 && (status.stx_mask & STATX_BTIME) != 0;
   const auto time = std::chrono::seconds(status.stx_btime.tv_sec) + std::chrono::nanoseconds(status.stx_btime.tv_nsec);
   return {inode()[1], is_known ? static_cast<uint64_t>(time.count()) : 0};
+}
+
+// A mount may give the folder another inode number, and a sandbox may hide its time of birth. So the first name is kept
+// in the lock file, for as long as the rest shows that this is no copy. A time of whole seconds could be a copy's too.
+uint64_t StateFolder::lasting_name() {
+  const std::array<uint64_t, 2> present = birth();
+  std::array<uint64_t, 3> saved{};
+  const bool is_saved = pread(lock_.get(), saved.data(), sizeof saved, 0) == sizeof saved && saved[2] != 0;
+  const bool has_same_inode = saved[0] == present[0];
+  const bool is_same = saved[1] == present[1] ? has_same_inode || present[1] % std::nano::den != 0
+                                              : has_same_inode && (saved[1] == 0 || present[1] == 0);
+  const uint64_t name = is_saved && is_same ? saved[2] : extend_crc(0, std::as_bytes(std::span(present))) | 1;
+  const std::array<uint64_t, 3> record{present[0], present[1] == 0 && is_same ? saved[1] : present[1], name};
+  // Without the record, the name is still the same on a plain mount.
+  if (record != saved) std::ignore = pwrite(lock_.get(), record.data(), sizeof record, 0);
+  return name;
 }
 
 std::vector<std::byte> StateFolder::read(const std::string& file) {

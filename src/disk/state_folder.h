@@ -22,14 +22,16 @@ class StateFolder {
   /// The numbers of the folder's device and inode. The kernel gives them to no other file while a process has the
   /// folder open, even if it has been removed.
   std::array<uint64_t, 2> inode() const;
-  /// The inode's number and the time at which it was made, which no copy keeps. The time is zero where it is not known.
-  std::array<uint64_t, 2> birth() const;
+  /// See Disk::folder().
+  uint64_t lasting_name();
   /// Makes the file's present contents durable and returns them; nothing if it is missing.
   std::vector<std::byte> read(const std::string& file);
   /// Creates the file if need be, writes and syncs.
   void write(const std::string& file, size_t offset, std::span<const std::byte> bytes);
 
  private:
+  /// The inode's number and the time at which it was made, which no copy keeps. The time is zero where it is not known.
+  std::array<uint64_t, 2> birth() const;
   void lock();
   void take_lock(const Descriptor& target, const std::string& file);
   void sync_folders_once();

@@ -51,6 +51,25 @@ TEST(FolderDisk, FolderKeepsItsNameWhenItIsMovedAndNotWhenItIsCopied) {
   EXPECT_NE(FolderDisk(folder / "state", wake_nobody).folder(), first);
 }
 
+// The first number in the lock file is the inode's, which an overlay gives out afresh at each mount.
+TEST(FolderDisk, FolderKeepsItsNameWhenItsInodeIsRenumberedOrItsBirthWasHidden) {
+  const TemporaryFolder folder;
+  std::array<uint64_t, 3> record{};
+  const auto name_after = [&](const auto& change) {
+    FolderDisk(folder.path(), wake_nobody).close();
+    std::fstream lock(folder / ".lock");
+    lock.read(reinterpret_cast<char*>(record.data()), sizeof record);
+    record[2] = 7;
+    change();
+    lock.seekp(0).write(reinterpret_cast<const char*>(record.data()), sizeof record).flush();
+    return FolderDisk(folder.path(), wake_nobody).folder();
+  };
+  EXPECT_EQ(name_after([&] { record[1] = 0; }), 7);
+  EXPECT_NE(name_after([&] { ++record[0], ++record[1]; }), 7);
+  const bool has_birth = record[1] > 1;
+  EXPECT_EQ(name_after([&] { ++record[0]; }) == 7, has_birth);
+}
+
 TEST(AttemptFiles, GiveNoNumberTwiceAndEndAllButTheLast) {
   const TemporaryFolder folder;
   UncachedFiles files;
