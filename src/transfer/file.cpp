@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -67,16 +68,46 @@ File File::open_to_read(const std::filesystem::path& path) {
 File File::open_to_write(const std::filesystem::path& path, mode_t mode) {
   File file(path, O_RDWR | O_CREAT, mode);
   file.stamp();
-  const DiskCall call("lock and sync", path.native());
+  const DiskCall call("lock", path.native());
   if (::flock(file.descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) throw Error(ErrorCode::storage, fmt::format("another process is writing {}", file.name_));
     note_if_unavailable("flock", "another writer of the output is noticed only by its changes");
   }
-  if (::fsync(file.descriptor_.get()) != 0) file.fail("sync");
-  const Descriptor folder(::open(std::filesystem::canonical(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  // A folder that is writable but not readable cannot be opened to sync it, so its whole file system is synced.
-  if (!(folder ? sync_folder(folder) : ::syncfs(file.descriptor_.get()) == 0)) file.fail("sync the folder of");
   return file;
+}
+
+void File::sync_with_its_name() {
+  const DiskCall call("sync", name_);
+  if (::fsync(descriptor()) != 0) fail("sync");
+  const Descriptor folder(::open(std::filesystem::canonical(name_).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  // A folder that is writable but not readable cannot be opened to sync it, so its whole file system is synced.
+  if (!(folder ? sync_folder(folder) : ::syncfs(descriptor()) == 0)) fail("sync the folder of");
+}
+
+File File::open_private(const std::filesystem::path& path) {
+  File file = open_to_write(path, S_IRUSR | S_IWUSR);
+  file.sync_with_its_name();
+  return file;
+}
+
+void File::require_sight_of_other_hosts() const {
+  // NFS, CIFS, SMB2, Ceph, FUSE, Lustre and GPFS, most of which have no name in older kernels' headers.
+  constexpr std::array<uint32_t, 7> kShared{0x6969,     0xff534d42, 0xfe534d42, 0xc36400,
+                                            0x65735546, 0xbd00bd0,  0x47504653};
+  if (revalidate()) return;
+  const DiskCall call("examine", name_);
+  struct statfs system{};
+  if (::fstatfs(descriptor(), &system) == 0 && std::ranges::count(kShared, static_cast<uint32_t>(system.f_type)) == 0)
+    return;
+  refuse_unseen_writes("it may be on a network file system, and statx is not available here");
+}
+
+void File::refuse_unseen_writes(std::string_view cause) const {
+  throw Error(
+      ErrorCode::storage,
+      fmt::format("cannot tell whether {} changes during the transfer, since {}. Use a file on a local disk, or "
+                  "give --no-other-writers if nothing else writes it",
+                  name_, cause));
 }
 
 File File::reopened() const {
@@ -89,17 +120,18 @@ File File::reopened() const {
 
 struct stat File::status() const {
   const DiskCall call("examine", name_);
-  struct stat status {};
+  struct stat status{};
   if (::fstat(descriptor_.get(), &status) != 0) fail("examine");
   return status;
 }
 
-void File::revalidate() const {
+bool File::revalidate() const {
   const DiskCall call("examine", name_);
-  struct statx status {};
-  if (::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) != 0 &&
-      !note_if_unavailable("statx", "a write from another host of a network file system may go unnoticed"))
+  struct statx status{};
+  if (::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) == 0) return true;
+  if (!note_if_unavailable("statx", "a write from another host of a network file system may go unnoticed"))
     fail("examine");
+  return false;
 }
 
 void File::advise(const FileRange& range, int advice) const {
@@ -118,7 +150,7 @@ File::Stamp File::stamp() const {
 bool File::is_still_at_its_path() const {
   const DiskCall call("examine", name_);
   const struct stat open = status();
-  struct stat named {};
+  struct stat named{};
   return ::stat(name_.c_str(), &named) == 0 && named.st_dev == open.st_dev && named.st_ino == open.st_ino;
 }
 

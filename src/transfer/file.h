@@ -40,10 +40,10 @@ class File {
   };
 
   static File open_to_read(const std::filesystem::path& path);
-  /// Creates it if need be, makes its name and contents durable, and locks it against other writers of this kind.
+  /// Creates it if need be, and locks it against other writers of this kind.
   static File open_to_write(const std::filesystem::path& path, mode_t mode = 0666);
-  /// The same for a file in a state folder, which only its owner may use.
-  static File open_private(const std::filesystem::path& path) { return open_to_write(path, 0600); }
+  /// The same for a file in a state folder, which only its owner may use. It makes its name and contents durable.
+  static File open_private(const std::filesystem::path& path);
 
   /// Opens the file again for reading. Throws Error(diverged) if its name no longer leads to it.
   File reopened() const;
@@ -52,7 +52,11 @@ class File {
   int descriptor() const { return descriptor_.get(); }
   Stamp stamp() const;
   /// Makes a network file system ask its server for the size and the times, which show a writer on another host.
-  void revalidate() const;
+  /// Returns false if that call is not available.
+  bool revalidate() const;
+  /// Throws if such a writer could go unseen.
+  void require_sight_of_other_hosts() const;
+  [[noreturn]] void refuse_unseen_writes(std::string_view cause) const;
   /// As posix_fadvise(). An empty range stands for the whole file.
   void advise(const FileRange& range, int advice) const;
   uint64_t inode() const { return status().st_ino; }
@@ -77,6 +81,7 @@ class File {
   void rewrite(uint64_t offset, ByteSpan bytes);
   void truncate(uint64_t size);
   void sync();
+  void sync_with_its_name();
 
  private:
   File(const std::filesystem::path& path, int flags, mode_t mode = 0);

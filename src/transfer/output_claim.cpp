@@ -1,17 +1,20 @@
 #include "transfer/output_claim.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 
+#include "base/despite_exceptions.h"
 #include "durable/digest.h"
 #include "transfer/disk_watchdog.h"
 
 namespace taketurns::transfer {
 namespace {
 
-constexpr size_t kInodeField = 2;  // Its place in a record.
+constexpr size_t kInodeField = 2;  // Their places in a record.
+constexpr size_t kBootField = 9;
 
 // The first trait is the only one that the records of releases 0.1 and 0.2 have.
 std::vector<std::string> traits_of(const File& output, const std::filesystem::path& state_folder) {
@@ -27,12 +30,13 @@ OutputClaim::OutputClaim(const File& output, const std::filesystem::path& path)
     : traits_(traits_of(output, path.parent_path())), mark_(output), file_(open(path)), start_(start_in(file_)) {
   const uint64_t offset = (1 + traits_.size()) * sizeof(uint64_t);
   if (!start_ || file_.stamp().size < offset + sizeof(uint64_t)) return;
-  std::array<uint64_t, 4> rest{};
+  std::array<uint64_t, 5> rest{};
   const std::span bytes = std::as_writable_bytes(std::span(rest));
   file_.read(offset, bytes.first(std::min<uint64_t>(bytes.size(), file_.stamp().size - offset)));
   acknowledged_ = rest[0];
   write_ = {rest[1], rest[2]};
   token_ = rest[3];
+  sound_in_boot_ = rest[4];
   if (has_lost_its_mark()) drop();
 }
 
@@ -50,7 +54,7 @@ File OutputClaim::open(const std::filesystem::path& path) const {
   const DiskCall call("examine", path.native());
   std::error_code missing;
   if (!std::filesystem::exists(path, missing) &&
-      std::filesystem::file_size(older, missing) <= (5 + traits_.size()) * sizeof(uint64_t) &&
+      std::filesystem::file_size(older, missing) <= (6 + traits_.size()) * sizeof(uint64_t) &&
       start_in(File::open_to_read(older))) {
     std::filesystem::rename(older, path);
   }
@@ -74,16 +78,28 @@ std::optional<uint64_t> OutputClaim::start_in(const File& file) const {
   return std::nullopt;
 }
 
-void OutputClaim::save(uint64_t start, Write write) {
+void OutputClaim::save(uint64_t start, Write write, bool is_sound) {
+  if (is_sound) sound_in_boot_ = boot_;
   if (!is_marked()) token_ = mark_.renew();
   Record record = record_for(start);
   acknowledged_ = acknowledged_.value_or(0);
-  record.insert(record.end(), {*acknowledged_, write.begin, write.end, token_});
+  record.insert(record.end(), {*acknowledged_, write.begin, write.end, token_, sound_in_boot_});
   file_.write(0, std::as_bytes(std::span(record)));
   file_.sync();
   start_ = start;
   write_ = write;
   is_doubtful_ = false;
+}
+
+void OutputClaim::note_failure(const std::filesystem::path& path) noexcept {
+  despite_exceptions([&] {
+    const uint64_t none = 0;
+    const DiskCall call("write", path.native());
+    const Descriptor record(::open(path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+    const off_t offset = kBootField * sizeof none;
+    if (::lseek(record.get(), 0, SEEK_END) > offset && ::pwrite(record.get(), &none, sizeof none, offset) > 0)
+      ::fdatasync(record.get());
+  });
 }
 
 void OutputClaim::note_acknowledged(uint64_t bytes) {

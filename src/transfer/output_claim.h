@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "os/boot.h"
 #include "transfer/output_mark.h"
 
 namespace taketurns::transfer {
@@ -32,7 +33,13 @@ class OutputClaim {
   /// Whether a write that was announced to save() began or ended at this size.
   bool expects_size(uint64_t size) const { return size > 0 && (size == write_.begin || size == write_.end); }
   bool announces_write() const { return write_.end > 0; }
-  void save(uint64_t start, Write write);
+  /// Whether the host has rebooted or a write has failed since the claimed bytes were last known to be sound. An
+  /// earlier release's record does not say.
+  bool may_be_spoiled() const { return sound_in_boot_ != boot_; }
+  /// `is_sound` says that this run has checked or written all of the output.
+  void save(uint64_t start, Write write, bool is_sound);
+  /// Notes a failed write or sync in the record at this path, if it can. Any thread may call it.
+  static void note_failure(const std::filesystem::path& path) noexcept;
   void drop();
   /// Call this before any of the output is acknowledged, so that no other transfer takes that for its own garbage.
   void end_other_claims();
@@ -43,7 +50,7 @@ class OutputClaim {
  private:
   /// The offset, and then a checksum of it with each way of telling the output from other files. One match is enough,
   /// so the output can be renamed, restored in place, or moved together with the state folder. Last come
-  /// `acknowledged_`, `write_` and `token_`, which older records lack.
+  /// `acknowledged_`, `write_`, `token_` and `sound_in_boot_`, which older records lack.
   using Record = std::vector<uint64_t>;
 
   Record record_for(uint64_t start) const;
@@ -58,6 +65,8 @@ class OutputClaim {
   std::optional<uint64_t> acknowledged_;
   Write write_;
   uint64_t token_ = 0;
+  const uint64_t boot_ = read_boot();
+  uint64_t sound_in_boot_ = 0;
   bool is_doubtful_ = false;
 };
 

@@ -16,14 +16,25 @@ namespace {
 /// A file that begins with this many of the sender's bytes is taken for the one that the claim was made on.
 constexpr uint64_t kTellingPrefix = 64 << 10;
 
+/// After a failed write or sync, the output may hold garbage although the host has not rebooted.
+auto noting_failure(const std::filesystem::path& claim, const auto& write) try {
+  return write();
+} catch (const Error&) {
+  OutputClaim::note_failure(claim);
+  throw;
+}
+
 }  // namespace
 
 OutputFile::OutputFile(const TransferOptions& options)
-    : file_(File::open_to_write(options.file)),
+    : claim_path_(state_path(options, OutputClaim::kSuffix)),
+      file_(File::open_to_write(options.file)),
       state_folder_(options.endpoint.state_folder),
       warn_(options.on_warning),
-      claim_(file_, state_path(options, OutputClaim::kSuffix)),
+      claim_(file_, claim_path_),
       size_(file_.stamp().size) {
+  noting_failure(claim_path_, [this] { file_.sync_with_its_name(); });  // That of a killed run may show only now.
+  if (!options.has_no_other_writers) file_.require_sight_of_other_hosts();
   if (!claim_.start() || *claim_.start() > size()) disown();
 }
 
@@ -53,7 +64,7 @@ void OutputFile::require_on_disk(const Cursor& place, DigestKind kind) {
     file_.rewrite(range.offset, held_);
   }
   if (pinned.empty()) return;
-  file_.sync();
+  noting_failure(claim_path_, [this] { file_.sync(); });
   require_digest(place, read_digest());  // A page may have left the cache before it was copied.
 }
 
@@ -78,7 +89,7 @@ void OutputFile::store(const Message& message, DigestKind kind) {
     claim_.end_other_claims();
   }
   if (claim_.start()) {  // Any change takes a claim.
-    file_.write(begin, bytes);
+    noting_failure(claim_path_, [&] { file_.write(begin, bytes); });
   } else if (!is_on_disk(begin, bytes)) {
     if (file_.stamp() != compared) refuse("another program has written it");
     file_.rewrite(begin, bytes);
@@ -101,12 +112,13 @@ bool OutputFile::is_on_disk(uint64_t offset, ByteSpan bytes) const {
 void OutputFile::claim_for(OutputClaim::Write write) {
   const bool is_first = !resumed_ && !has_synced_;
   const bool is_new = !claim_.start() || claim_.is_doubtful();
-  if (std::exchange(has_claimed_, true) && !is_new && !is_first && !claim_.announces_write()) return;
-  claim_.save(is_new ? write.begin : *claim_.start(), is_first ? write : OutputClaim::Write{});
+  const bool becomes_sound = write.begin >= size() && !std::exchange(is_sound_, true);
+  if (std::exchange(has_claimed_, true) && !is_new && !is_first && !claim_.announces_write() && !becomes_sound) return;
+  claim_.save(is_new ? write.begin : *claim_.start(), is_first ? write : OutputClaim::Write{}, becomes_sound);
 }
 
 void OutputFile::sync() {
-  file_.sync();
+  noting_failure(claim_path_, [this] { file_.sync(); });
   has_synced_ = true;
 }
 
@@ -140,7 +152,8 @@ bool OutputFile::is_within_reach(uint64_t offset) const {
 }
 
 // Anything but zeros goes only if the output's mark shows that no transfer has finished it since. `cp` keeps the mark
-// of a file that it overwrites, so the contents must tell too. Even so the user may have edited the unfinished file.
+// of a file that it overwrites, so the contents must tell too. Unless a reboot or a failed write came between, it
+// is the user's edit.
 void OutputFile::discard_from(uint64_t offset, std::string_view difference) {
   if (!is_within_reach(offset)) refuse(difference);
   std::vector<std::byte> remains(size() - offset);
@@ -152,7 +165,7 @@ void OutputFile::discard_from(uint64_t offset, std::string_view difference) {
   if (is_lost || std::ranges::any_of(remains, [](std::byte byte) { return byte != std::byte{0}; })) {
     const bool is_known = resumed_ || offset >= kTellingPrefix || claim_.expects_size(size());
     if (!is_known) refuse(difference);
-    if (!claim_.is_marked()) {
+    if (!claim_.is_marked() || !(is_lost || claim_.may_be_spoiled())) {
       refuse(fmt::format(
           "{}. If a crash or a disk error left that data, shorten the file to {} bytes, and the transfer resumes",
           difference, offset));

@@ -12,7 +12,7 @@
 namespace taketurns::transfer {
 
 /// The file being received. Bytes that it already holds are compared before they are written again. Bytes that differ
-/// are replaced only if a power cut can have left them: see discard_from().
+/// are replaced only if a power cut or a disk error can have left them: see discard_from().
 class OutputFile {
  public:
   /// `on_warning` is called from within store().
@@ -50,6 +50,7 @@ class OutputFile {
   void require_digest(const Cursor& place, uint64_t digest);
   [[noreturn]] void refuse(std::string_view difference);
 
+  const std::filesystem::path claim_path_;
   File file_;
   const std::filesystem::path state_folder_;
   const std::function<void(const std::string&)> warn_;
@@ -57,6 +58,7 @@ class OutputFile {
   std::atomic<uint64_t> size_;
   bool resumed_ = false;  // The file has matched a saved cursor that covers some bytes.
   bool has_claimed_ = false;
+  bool is_sound_ = false;  // This run has checked or written all of the file.
   std::atomic<bool> has_synced_ = false;
   std::vector<std::byte> held_;
 };

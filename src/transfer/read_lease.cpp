@@ -1,7 +1,6 @@
 #include "transfer/read_lease.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
@@ -18,13 +17,10 @@ namespace {
 
 bool is_in_memory(uint32_t type) { return type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC; }
 
-constexpr std::string_view kUnseenWrite = "a write through a mapping of a source in memory may go unnoticed";
-
-/// An overlay hides the type of the file system below it, but passes this question on. EOPNOTSUPP is its answer.
-bool may_lack_a_disk(int descriptor) {
+/// An overlay hides the type of the file system below it, but passes this question on.
+bool is_on_a_disk(int descriptor) {
   fiemap question{.fm_length = 1};
-  if (::ioctl(descriptor, FS_IOC_FIEMAP, &question) == 0) return false;
-  return errno == EOPNOTSUPP || !note_if_unavailable("FS_IOC_FIEMAP", kUnseenWrite);
+  return ::ioctl(descriptor, FS_IOC_FIEMAP, &question) == 0;
 }
 
 bool is_sealed(int descriptor) {
@@ -34,33 +30,35 @@ bool is_sealed(int descriptor) {
 
 }  // namespace
 
-ReadLease::ReadLease(const File& file) : descriptor_(file.descriptor()) {
-  const auto refusal = [&](std::string_view cause) {
-    return Error(ErrorCode::storage, fmt::format("cannot tell whether {} changes while it is sent, since {}. Send a "
-                                                 "copy that is on a disk",
-                                                 file.name(), cause));
-  };
+ReadLease::ReadLease(const File& file, bool has_no_other_writers) : descriptor_(file.descriptor()) {
+  const std::string_view obstacle = take(file);
+  if (!obstacle.empty() && !has_no_other_writers) file.refuse_unseen_writes(obstacle);
+}
+
+std::string_view ReadLease::take(const File& file) {
   const DiskCall call("examine", file.name());
-  struct statfs system {};
-  struct stat status {};
-  if ((::fstatfs(descriptor_, &system) != 0 && !note_if_unavailable("fstatfs", kUnseenWrite)) ||
+  struct statfs system{};
+  struct stat status{};
+  const bool knows_type = ::fstatfs(descriptor_, &system) == 0;
+  if ((!knows_type && !note_if_unavailable("fstatfs", "only a source on a local disk can be checked for writers")) ||
       ::fstat(descriptor_, &status) != 0) {
     throw errno_error("cannot examine " + file.name(), ErrorCode::storage);
   }
   // On an overlay and on a memfd, the kernel grants a lease although a writable mapping exists.
-  if (system.f_type == OVERLAYFS_SUPER_MAGIC && may_lack_a_disk(descriptor_)) {
-    throw refusal("it is on an overlay that may be in memory");
-  }
-  if (!is_in_memory(system.f_type) || is_sealed(descriptor_)) return;
-  if (status.st_nlink == 0) throw refusal("it is in memory, has no name and is not sealed");
+  if (!knows_type) return is_on_a_disk(descriptor_) ? "" : "it may be in memory, and fstatfs is not available here";
+  if (system.f_type == OVERLAYFS_SUPER_MAGIC && !is_on_a_disk(descriptor_))
+    return "it is on an overlay that may be in memory";
+  if (!is_in_memory(system.f_type) || is_sealed(descriptor_)) return {};
+  if (status.st_nlink == 0) return "it is in memory, has no name and is not sealed";
 
   // The default signal, SIGIO, would end the process when a writer comes.
   if (::fcntl(descriptor_, F_SETSIG, SIGURG) != 0 || ::fcntl(descriptor_, F_SETLEASE, F_RDLCK) != 0) {
-    if (errno == EAGAIN) throw refusal("it is in memory, and a program has yet to close or unmap it for writing");
-    if (errno == EACCES) throw refusal("it is in memory, and only its owner can keep writers out");
-    throw refusal("it is in memory, on a file system that grants no read lease");
+    if (errno == EAGAIN) return "it is in memory, and a program has yet to close or unmap it for writing";
+    if (errno == EACCES) return "it is in memory, and only its owner can keep writers out";
+    return "it is in memory, on a file system that grants no read lease";
   }
   state_ = State::held;
+  return {};
 }
 
 bool ReadLease::has_kept_writers_out() {

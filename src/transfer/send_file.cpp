@@ -198,7 +198,9 @@ class FileSender final : private TransferEnd::Owner {
   bool declared_ = false;
 };
 
-SourceFile open_source(const SendOptions& options) try { return SourceFile(options.file); } catch (const Error&) {
+SourceFile open_source(const SendOptions& options) try {
+  return SourceFile(options.file, options.has_no_other_writers);
+} catch (const Error&) {
   announce_early_failure(options, options.to);
   throw;
 }

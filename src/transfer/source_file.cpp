@@ -8,7 +8,9 @@
 
 namespace taketurns::transfer {
 
-SourceFile::SourceFile(const std::filesystem::path& path) : file_(File::open_to_read(path)), opened_as_(file_.stamp()) {
+SourceFile::SourceFile(const std::filesystem::path& path, bool has_no_other_writers)
+    : file_(File::open_to_read(path)), lease_(file_, has_no_other_writers), opened_as_(file_.stamp()) {
+  if (!has_no_other_writers) file_.require_sight_of_other_hosts();
   require_stated_length();
 }
 

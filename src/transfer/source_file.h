@@ -9,7 +9,7 @@ namespace taketurns::transfer {
 /// The file being sent. It throws Error(diverged) rather than return bytes of two different versions.
 class SourceFile {
  public:
-  explicit SourceFile(const std::filesystem::path& path);
+  SourceFile(const std::filesystem::path& path, bool has_no_other_writers);
 
   uint64_t size() const { return opened_as_.size; }
   /// Throws unless the file begins with the bytes that lie before `place`, and ends there if `place` is the end.
@@ -32,7 +32,7 @@ class SourceFile {
   [[noreturn]] void fail_as_changed(std::string_view how = "changed") const;
 
   File file_;
-  ReadLease lease_{file_};
+  ReadLease lease_;
   File::Stamp opened_as_;
   Cursor place_;  // Its digest is a fingerprint, whatever the stream's is.
 };

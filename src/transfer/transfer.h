@@ -20,6 +20,8 @@ struct TransferOptions {
   /// Ends with different names never attach, and share nothing in a state folder.
   std::string name;
   std::filesystem::path file;
+  /// States that nothing else writes the file. Without it, a file whose writers could go unseen is refused.
+  bool has_no_other_writers = false;
   std::string key_advice;  ///< Is added to the error if no peer is ever heard.
   Duration timeout = std::chrono::seconds(30);
   /// Called on the caller's thread, whenever the count or the stream's state has changed.

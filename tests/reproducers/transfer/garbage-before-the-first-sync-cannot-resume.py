@@ -2,6 +2,7 @@
 """F2 and F6: the power fails while the first bytes of a new output are being synced, and spoils all of them. The same
 commands must resume. CONTROL=1 leaves the bytes as they are."""
 
+from lib.boot import reboot
 from lib.commands import *
 
 write("data", os.urandom(3 * MB))
@@ -9,6 +10,7 @@ receiver = recv(env=disk("/copy", "sync", delay_ms=2000))
 sender = send()
 until(lambda: os.path.exists("copy") and os.path.getsize("copy") == 3 * MB, "the bytes were written")
 receiver.kill(), sender.kill()
+reboot()
 if not CONTROL:
     write("garbage", os.urandom(3 * MB))
     sh("cp garbage copy")

@@ -8,6 +8,7 @@ import os
 import shutil
 from pathlib import Path
 
+from lib.boot import reboot
 from lib.rig import CONTROL, MB, cannot, play, recv, send, until
 
 
@@ -27,6 +28,7 @@ def script():
             shutil.rmtree(folder)
     else:
         cannot("recv always committed before it was killed")
+    reboot()
     size = copy.stat().st_size
     copy.write_bytes(bytes(size) if CONTROL else os.urandom(size))
     receiver, sender = recv(), send()

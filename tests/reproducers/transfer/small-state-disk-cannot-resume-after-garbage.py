@@ -6,6 +6,7 @@ up to 96 MiB there, and leaves its partial copy, which keeps the volume full. CO
 import os
 from pathlib import Path
 
+from lib.boot import reboot
 from lib.rig import CONTROL, MB, cleanup, play, recv, send, sh, until
 
 
@@ -18,6 +19,7 @@ def script():
     until(lambda: sender.acked >= 2 * MB, "part of the file was acknowledged")
     receiver.kill()
     sender.kill()
+    reboot()
     with Path("copy").open("ab") as copy:
         copy.write(os.urandom(4 * MB))
     for _ in range(2):

@@ -60,10 +60,12 @@ class Resuming(TransferTest):
             out.write(bytes(SIZE))
         self.completes()
 
-    def test_replaced_bytes_are_kept(self):
+    def test_other_bytes_are_replaced_only_after_a_reboot_and_are_kept(self):
         self.interrupt_at(1_000_000)
         with self.transfer.out.open("ab") as out:
             out.write(b"perhaps the user's")
+        self.receiver_refuses("diverged: .*shorten the file to 1000000 bytes")
+        self.reboot_receiver()
         self.completes()
         kept = [file.read_bytes() for file in self.transfer.recv_state.glob("replaced-*")]
         self.assertEqual(kept, [b"perhaps the user's"])

@@ -4,6 +4,8 @@ import ctypes
 import errno
 import platform
 import struct
+import tempfile
+from pathlib import Path
 
 from transfer_test import TransferTest
 
@@ -31,10 +33,10 @@ def forbid(call, answer):
 
 
 class Sandboxes(TransferTest):
-    def without(self, call, answer):
+    def without(self, call, answer, *more):
         start = self.transfer.start
         self.transfer.start = lambda *given, **options: start(
-            *given, **options, preexec_fn=lambda: forbid(call, answer)
+            *given, **options, preexec_fn=lambda: [forbid(each, answer) for each in (call, *more)]
         )
 
     def resumes_without(self, call, answer):
@@ -61,6 +63,21 @@ class Sandboxes(TransferTest):
         self.succeeds(self.transfer.send())
         self.assertIn("fsetxattr is not available here", self.succeeds(receiver))
         self.transfer.check_complete()
+
+    def test_a_source_whose_writers_could_go_unseen_needs_a_statement(self):
+        self.transfer.source = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))) / "source"
+        self.transfer.fill(1000)
+        self.without("fstatfs", errno.ENOSYS)
+        self.fails(self.transfer.send("--timeout", "1s"), "storage: .*fstatfs.*--no-other-writers")
+        self.completes("--no-other-writers")
+
+    def test_a_file_that_may_be_shared_needs_statx_or_a_statement(self):
+        self.without("fstatfs", errno.ENOSYS, "statx")
+        for end in (self.transfer.send, self.transfer.recv):
+            self.fails(end("--timeout", "1s"), "storage: .*statx.*--no-other-writers")
+        receiver = self.transfer.recv("--no-other-writers")
+        self.succeeds(self.transfer.send("--no-other-writers"))
+        self.succeeds(receiver)
 
     def test_a_failing_file_server_is_still_an_error(self):
         self.without("statx", errno.ESTALE)

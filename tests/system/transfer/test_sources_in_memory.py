@@ -20,6 +20,7 @@ class SourcesInMemory(TransferTest):
     def test_a_mapped_source_is_refused_until_it_is_unmapped(self):
         with self.transfer.source.open("r+b") as file, mmap.mmap(file.fileno(), SIZE):
             self.fails(self.transfer.send("--timeout", "1s"), "storage: .*source changes.*close or unmap")
+            self.completes("--no-other-writers")
         with self.transfer.source.open("rb") as file, mmap.mmap(file.fileno(), SIZE, prot=mmap.PROT_READ):
             self.completes()
 

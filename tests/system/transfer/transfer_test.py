@@ -62,6 +62,11 @@ class TransferTest(unittest.TestCase):
         for end in ends:
             kill(end)
 
+    def reboot_receiver(self):
+        """Its claim ends with the name of the boot in which it was saved."""
+        claim = self.transfer.recv_state / self.transfer.state_file("claim")
+        flip_byte(claim, claim.stat().st_size - 1)
+
     def forget_log(self):
         self.transfer.log.write_text("")
 
