@@ -9,10 +9,9 @@ from collections.abc import Callable, Sequence
 from datetime import timedelta
 from typing import Any, NoReturn
 
-import torch
 from torch.distributed import distributed_c10d as c10d
 
-from . import NAME, caches, extension, gloo_groups, held_signals, network, objects
+from . import NAME, caches, extension, gloo_groups, held_signals, network, objects, standalone, unlisted
 from . import join as joining
 from .lookup import is_ours_alone, native_group
 from .options import Options
@@ -44,17 +43,14 @@ class Generation:
 _histories: weakref.WeakKeyDictionary[Any, tuple[bool | str, bool]] = weakref.WeakKeyDictionary()
 
 
-def shrink(excluded: Sequence[int] = (), group: Any = None, *, anchor: int | None = None) -> Any:
-    """Replaces the group by one without the ranks that have failed or are excluded, and returns that.
-
-    If all ranks name an `anchor`, the side with that rank of the group goes on, in place of the majority.
-    """
-    return _change(group, excluded, 0, None, anchor)
+def shrink(excluded: Sequence[int] = (), group: Any = None) -> Any:
+    """Replaces the group by one without the ranks that have failed or are excluded, and returns that."""
+    return _change(group, excluded, 0, None)
 
 
-def grow(newcomers: int = 1, patience: timedelta | None = None, *, anchor: int | None = None) -> Any:
+def grow(newcomers: int = 1, patience: timedelta | None = None) -> Any:
     """Shrinks the default group, and takes in processes that wait in join(). After `patience` it takes fewer."""
-    return _change(None, (), newcomers, patience, anchor)
+    return _change(None, (), newcomers, patience)
 
 
 def address() -> str:
@@ -109,56 +105,56 @@ def _settle_last_call(group: Any) -> bool | str:
 
 
 @held_signals.hold()  # A handler would find no group.
-def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timedelta | None, anchor: int | None) -> Any:
+def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timedelta | None) -> Any:
     group = c10d._get_default_group() if group is None else group
     is_default = group is c10d.GroupMember.WORLD
     seconds = None if patience is None else patience.total_seconds()
     ours, gloo = _ours(group), gloo_groups.Connections(list(c10d._world.pg_map) if is_default else [group])
-    carrier = extension.load().change(ours, list(excluded), newcomers, seconds, anchor, is_default, gloo.release)
+    carrier = extension.load().change(ours, list(excluded), newcomers, seconds, is_default, gloo.release)
     last_call, size = _settle_last_call(group), group.size()
     was_out_of_reach = ours.has_failed_by_silence() or ours.has_deaths()
     backend, store = joining.backend_in(carrier), c10d._get_process_group_store(group)
+    is_listed = group not in unlisted.groups()
     job_ranks = None if is_default else c10d.get_process_group_ranks(group)
     if job_ranks is None:  # The ranks get new numbers, so no other group can stay.
         for other in c10d._world.pg_map:
             other.abort()
     c10d.destroy_process_group(group)
-    successor = _register(backend, carrier.id, store, job_ranks)
+    successor = _register(backend, carrier.id, store, job_ranks, is_listed)
     survivors = {rank for rank in generation(successor).previous_ranks if rank is not None}
     _histories[successor] = last_call, was_out_of_reach or len(survivors) < size
     gloo.release_from_the_lost(survivors)
     return successor
 
 
-def _register(backend: Any, name: str, store: Any, last_job_ranks: list[int] | None) -> Any:
+def _register(backend: Any, name: str, store: Any, last_job_ranks: list[int] | None, is_listed: bool = True) -> Any:
     """As PyTorch's shrink_group() does, which would connect to the store again. None makes it the default group."""
-    world = c10d._world
     while hasattr(store, "underlying_store"):  # Members and newcomers hold it under different prefixes.
         store = store.underlying_store
     store = c10d.PrefixStore(f"{name}/", store)
-    group = c10d.ProcessGroup(store, backend.rank(), backend.size())
-    group._set_default_backend(c10d.ProcessGroup.BackendType.CUSTOM)
-    config = c10d.BackendConfig(NAME)
-    for device in config.get_device_backend_map():
-        group._register_backend(torch.device(device), c10d.ProcessGroup.BackendType.CUSTOM, backend)
-    group._set_group_name(name)
-    c10d._register_process_group(name, group)
-    world.pg_map[group] = (c10d.Backend(NAME), store)
-    world.pg_names[group] = name
-    world.pg_backend_config[group] = str(config)
-    world.pg_to_tag[group] = f"ptd:{name}"
-    for tag in ("", world.pg_to_tag[group]):
-        world.tags_to_pg.setdefault(tag, []).append(group)
-    previous: Any = generation(group).previous_ranks
-    job_ranks = range(backend.size()) if last_job_ranks is None else [last_job_ranks[rank] for rank in previous]
-    world.pg_group_ranks[group] = {job_rank: rank for rank, job_rank in enumerate(job_ranks)}
+    group = standalone.around(backend, name, store)
+    number, previous = extension.load().group_named(name).generation()
+    job_ranks = list(range(backend.size())) if last_job_ranks is None else [last_job_ranks[rank] for rank in previous]
+    (_list if is_listed else unlisted.add)(group, store, job_ranks)
     if last_job_ranks is None:
         c10d._update_default_pg(group)
         # What still names an earlier generation's group must fail, and not find a new one. Newcomers count alike.
-        world.group_count = generation(group).number * _NAMES_PER_GENERATION
+        c10d._world.group_count = number * _NAMES_PER_GENERATION
         joining.continue_job()
     caches.forget_groups(name)
     return group
+
+
+def _list(group: Any, store: Any, job_ranks: Sequence[int]) -> None:
+    world, name = c10d._world, group.group_name
+    c10d._register_process_group(name, group)
+    world.pg_map[group] = (c10d.Backend(NAME), store)
+    world.pg_names[group] = name
+    world.pg_backend_config[group] = str(c10d.BackendConfig(NAME))
+    world.pg_to_tag[group] = f"ptd:{name}"
+    for tag in ("", world.pg_to_tag[group]):
+        world.tags_to_pg.setdefault(tag, []).append(group)
+    world.pg_group_ranks[group] = {job_rank: rank for rank, job_rank in enumerate(job_ranks)}
 
 
 class _NoStore(c10d.Store):  # type: ignore[misc]

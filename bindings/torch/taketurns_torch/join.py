@@ -51,6 +51,7 @@ class _Job:
     warnings: set[str] = dataclasses.field(default_factory=set)
     public: str | None = None  # This rank's address outside its site.
     world: Callable[[], Any] | None = None  # A weak reference to the default group, which may be another backend's.
+    owner: str = ""  # Keeps apart the endpoints of ranks that are threads of one process.
 
     def warn_once(self, text: str) -> None:
         if text and text not in self.warnings:
@@ -124,7 +125,7 @@ def _lone_endpoint(key: str, offer: network.Offer, settings: dict[str, str]) -> 
     """For a rank that must listen before it knows of any other."""
     native, host = extension.load(), offer.hosts[0]
     listen, interfaces = network.with_port(host, 0), network.interfaces_at(host, offer)
-    return native.share_endpoint(key, listen, interfaces, settings, native.launched_local_processes() or 1)
+    return native.share_endpoint("", key, listen, interfaces, settings, native.launched_local_processes() or 1)
 
 
 def backend_in(carrier: Any) -> Any:
@@ -157,8 +158,17 @@ def join_running(member: str, name: str, nonce: str, timeout: float, options: Op
 
 def join(request: Any, options: Options) -> Any:
     """Returns the backend for PyTorch's `request`, once every rank has been reached."""
+    return _join(request, options, _job_for(bool(request.global_ranks_in_group), options))[0]
+
+
+def join_standalone(request: Any, options: Options) -> tuple[Any, list[int | None]]:
+    """The same for a group that is no part of the job. It also returns each member's rank in its own default group."""
+    backend, cards = _join(request, options, _Job(options, owner=request.group_id))
+    return backend, [card.get("global rank") for card in cards]
+
+
+def _join(request: Any, options: Options, job: _Job) -> tuple[Any, list[Any]]:
     is_subgroup = bool(request.global_ranks_in_group)
-    job = _job_for(is_subgroup, options)
     options = options.over(job.options)
     key_file, interface, public, settings, group_settings = _split(options)
 
@@ -175,9 +185,8 @@ def join(request: Any, options: Options) -> Any:
         host = offer.hosts[0]
         addresses = [network.with_port(host, endpoint.port), *network.other_addresses(endpoint, host)]
         handle = network.member(addresses, public)
-        return backend_in(
-            native.unconfigured(request.group_id, endpoint, rank, len(job_ranks), handle, timeout, group_settings)
-        )
+        carrier = native.unconfigured(request.group_id, endpoint, rank, len(job_ranks), handle, timeout, group_settings)
+        return backend_in(carrier), []
     machine = socket.gethostname()
 
     check_alive = functools.partial(check_can_come, native_group() if is_subgroup else None, job_ranks)
@@ -185,8 +194,11 @@ def join(request: Any, options: Options) -> Any:
         request.store, rank, job_ranks, timeout, check_alive, native_group() if is_subgroup else None
     )
     description = _describe(job_ranks)
+    card = {"addresses": offer, "machine": machine, "key": key_offer, "ranks": description}
+    if job.owner:
+        card["global rank"] = torch.distributed.get_rank() if torch.distributed.is_initialized() else rank
     with contextlib.closing(native.OutsideWait(job_ranks)) if is_subgroup else contextlib.nullcontext():
-        cards = rendezvous.exchange({"addresses": offer, "machine": machine, "key": key_offer, "ranks": description})
+        cards = rendezvous.exchange(card)
     _check_same_ranks(description, cards)
     try:
         key = job.keys.agree(key_file, dict(zip(job_ranks, cards, strict=True)))
@@ -208,7 +220,7 @@ def join(request: Any, options: Options) -> Any:
     local_ranks = max(local_ranks, native.launched_local_processes() or 1)
 
     interfaces = network.interfaces_at(host, offer)
-    endpoint = native.share_endpoint(key, network.with_port(host, 0), interfaces, settings, local_ranks)
+    endpoint = native.share_endpoint(job.owner, key, network.with_port(host, 0), interfaces, settings, local_ranks)
     store_at = offer.store or network.offer_toward_store(request.store).store
     own = public_addresses.Place(
         f"{rendezvous.name}/{rank}",
@@ -237,6 +249,7 @@ def join(request: Any, options: Options) -> Any:
         job_ranks if is_subgroup else [],
         timeout,
         group_settings,
+        options.anchor,
     )
     backend = backend_in(carrier)
     group = native.group_named(request.group_id)
@@ -253,4 +266,4 @@ def join(request: Any, options: Options) -> Any:
     if is_first_on_machine and any(place.host != host for place in places) and not is_subgroup:
         for text in endpoint.statistics()["warnings"]:
             job.warn_once(text)
-    return backend
+    return backend, cards

@@ -2,20 +2,17 @@
 
 from __future__ import annotations
 
-import weakref
 from typing import Any
 
 from torch.distributed import distributed_c10d as c10d
 
 from . import NAME, extension
 
-unlisted_groups: weakref.WeakSet[Any] = weakref.WeakSet()  # Ours that PyTorch does not know of.
-
 
 def native_group(group: Any = None) -> Any:
     """None unless the group, by default the default one, uses this backend and has not been destroyed or aborted."""
     group = c10d.GroupMember.WORLD if group is None else group
-    if NAME not in c10d._world.pg_backend_config.get(group, "") and group not in unlisted_groups:
+    if NAME not in c10d._world.pg_backend_config.get(group, ""):
         return None
     return extension.load().group_named(group.group_name)
 

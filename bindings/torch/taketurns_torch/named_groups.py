@@ -9,14 +9,15 @@ from typing import Any
 import torch
 from torch.distributed import distributed_c10d as c10d
 
-from . import NAME, gloo_groups
+from . import NAME, gloo_groups, unlisted
 from .lookup import backends_of, native_group
 
 _TAG_OF_LABELS = 2**31 - 2
 
 
 def _find(name: str) -> Any:
-    return next((group for group, each in list(c10d._world.pg_names.items()) if each == name), None)
+    names = c10d._world.pg_names
+    return next((group for group in [*names, *unlisted.groups()] if names.get(group) == name), None)
 
 
 def ours(name: str) -> Any:

@@ -29,11 +29,12 @@ class Options:
     shards: int | None = None
     site: str | None = None  # Any name for this rank's data centre or rack.
     address: str | None = None  # Where other sites reach this host, if that is on none of its interfaces.
+    anchor: int | None = None  # A rank of this group, whose side goes on in a change. No variable or parent sets it.
 
     def over(self, inherited: Options) -> Options:
         """These options, with those that they do not name taken from `inherited`."""
         named = {name: value for name, value in vars(self).items() if value is not None}
-        return dataclasses.replace(inherited, **named)
+        return dataclasses.replace(inherited, **named | {"anchor": self.anchor})
 
     def texts(self) -> dict[str, str]:
         """Each setting as it is given here or in the environment. A blank one keeps its default."""
@@ -41,4 +42,4 @@ class Options:
         for field in dataclasses.fields(self):
             value = getattr(self, field.name)
             found[field.name] = os.environ.get(f"TAKETURNS_{field.name.upper()}", "") if value is None else str(value)
-        return {name: text.strip() for name, text in found.items()}
+        return {name: text.strip() for name, text in found.items() if name != "anchor"}

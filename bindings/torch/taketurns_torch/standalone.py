@@ -13,8 +13,8 @@ from typing import Any
 import torch
 from torch.distributed import distributed_c10d as c10d
 
-from . import NAME, lookup
-from .join import join
+from . import NAME, unlisted
+from .join import join_standalone
 from .options import Options
 
 _numbers = itertools.count()
@@ -36,11 +36,17 @@ def make_group(timeout: timedelta, options: Options, store: Any, rank: int, size
         global_ranks_in_group=[],
         timeout=timeout,
     )
-    backend = join(request, options)
-    group = c10d.ProcessGroup(torch.distributed.HashStore() if store is None else store, rank, size)
+    backend, global_ranks = join_standalone(request, options)
+    store = torch.distributed.HashStore() if store is None else store
+    unlisted.add(group := around(backend, request.group_id, store), store, global_ranks)
+    return group
+
+
+def around(backend: Any, name: str, store: Any) -> Any:
+    """A process group that has this backend for every device."""
+    group = c10d.ProcessGroup(store, backend.rank(), backend.size())
     group._set_default_backend(c10d.ProcessGroup.BackendType.CUSTOM)
     for device in c10d.Backend.backend_capability[NAME]:
         group._register_backend(torch.device(device), c10d.ProcessGroup.BackendType.CUSTOM, backend)
-    group._set_group_name(request.group_id)
-    lookup.unlisted_groups.add(group)
+    group._set_group_name(name)
     return group

@@ -53,13 +53,14 @@ def test_shrink_group_outlives_the_store_and_a_second_death():
 
 
 def outlast_the_majority():
-    dist.init_process_group("taketurns", pg_options=Options(silence="2s"))
+    dist.init_process_group("taketurns", pg_options=Options(silence="2s", anchor=2))
+    dist.new_group([0, 1])  # It inherits no anchor.
     dist.barrier()
     if dist.get_rank() < 2:
         os.kill(os.getpid(), signal.SIGSTOP)
     with pytest.raises(ValueError, match="the anchor cannot be excluded"):
-        elastic.shrink([2], anchor=2)
-    elastic.shrink([0, 1], anchor=2)
+        elastic.shrink([2])
+    elastic.shrink([0, 1])
     assert first_ranks() == [2]
 
 

@@ -29,10 +29,10 @@ class Backend final : public c10d::Backend {
 #ifdef C10D_BACKEND_HAS_RECONFIGURE
   /// Refuses all calls until reconfigure(), and meanwhile reports this rank and size. Its handle will list the
   /// `addresses`, which have commas between them.
-  void await_reconfiguring(int rank, int size, std::string addresses);
+  void await_reconfiguring(int rank, int size, const std::string& addresses);
   bool supportsReconfigure() const override { return true; }
   c10d::ReconfigureHandle get_reconfigure_handle() const override;
-  /// No other thread may use the backend meanwhile.
+  /// No other thread may use the backend meanwhile, except to abort it.
   Result reconfigure(const c10d::ReconfigureOptions& request) override;
 #endif
 
@@ -122,8 +122,12 @@ class Backend final : public c10d::Backend {
 
   std::shared_ptr<SharedGroup> group_;
   std::shared_ptr<GroupEndpoint> reconfigurable_endpoint_;  // Its handle names it, so it outlives the groups.
-  std::string reconfigurable_addresses_;
+  std::string handle_;
   std::set<std::string> tried_names_;  // By reconfigure().
+  std::mutex groups_mutex_;            // Between abort() and reconfigure(), which replaces the group.
+  std::weak_ptr<SharedGroup> joining_;
+  std::atomic<uint64_t> aborts_ = 0;
+  const pid_t process_ = getpid();
   c10::intrusive_ptr<Options> options_;
   std::atomic<uint64_t> collectives_ = 0;
   std::mutex batches_mutex_;

@@ -45,20 +45,20 @@ static void await_all_in(const std::shared_ptr<SharedGroup>& group) {
   leaving.release();
 }
 
-void Backend::await_reconfiguring(int rank, int size, std::string addresses) {
+void Backend::await_reconfiguring(int rank, int size, const std::string& addresses) {
   group_->abort("it takes no calls before reconfigure()");
   reconfigurable_endpoint_ = group_->endpoint();
-  reconfigurable_addresses_ = std::move(addresses);
+  // Groups share an endpoint, and a later process may get its port. The number keeps each out of the others' lists.
+  std::random_device random;
+  handle_ = c10::str(addresses, '/', std::uniform_int_distribution<uint64_t>()(random));
   rank_ = rank;
   size_ = size;
 }
 
-// The number keeps a process that is left over from an earlier launch out of the groups of this one.
 c10d::ReconfigureHandle Backend::get_reconfigure_handle() const {
-  static const auto kOwnNumber = std::random_device()();
   TORCH_CHECK_WITH(DistBackendError, reconfigurable_endpoint_,
                    "taketurns: the process group has been destroyed, or was made without enable_reconfigure");
-  return c10::str(reconfigurable_addresses_, '/', kOwnNumber);
+  return handle_;
 }
 
 // The coordinator holds the quorum, so any list is obeyed. Only ranks that were given the same list and uuid meet.
@@ -84,14 +84,24 @@ Backend::Result Backend::reconfigure(const c10d::ReconfigureOptions& request) {
   options.members.clear();
   options.member_names.clear();
   for (const std::string& handle : handles) options.member_names.push_back(handle.substr(0, handle.find('/')));
+  TORCH_CHECK(std::ranges::count(options.member_names, options.member_names[options.rank]) == 1,
+              "taketurns: another handle has this rank's address. Each such rank needs its own process");
 
   const Duration timeout = group_->timeout();
+  const uint64_t earlier_aborts = aborts_;
   group_->abort("it is being reconfigured");
   if (!tried_names_.insert(options.name).second) await_abandoned();  // Its namesake may still be closing.
   const std::shared_ptr<SharedGroup> next = SharedGroup::open(group_->id(), reconfigurable_endpoint_, options);
   const auto restore = c10::make_scope_exit([&] { group_->set_timeout(timeout); });
+  std::unique_lock lock(groups_mutex_);
+  joining_ = next;
+  lock.unlock();
+  if (aborts_ != earlier_aborts) abort();
   await_all_in(next);
-  abandon(std::exchange(group_, next));
+  lock.lock();
+  const std::shared_ptr<SharedGroup> last = std::exchange(group_, next);
+  lock.unlock();
+  abandon(last);
   rank_ = options.rank;
   size_ = static_cast<int>(handles.size());
   collectives_ = 0;

@@ -31,12 +31,14 @@ struct ClosableWait {
 
 namespace py = pybind11;
 
-/// Groups with the same key, address and settings get the same endpoint, and so share the NIC and their bursts.
-std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std::string& listen,
-                                              const std::string& interfaces, const Texts& texts, int local_processes) {
-  static std::map<std::tuple<pid_t, std::string, std::string, std::string, Texts>, std::weak_ptr<GroupEndpoint>> shared;
+/// Groups with the same owner, key, address and settings get the same endpoint, and so share the NIC and their bursts.
+std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& owner, const std::string& key,
+                                              const std::string& listen, const std::string& interfaces,
+                                              const Texts& texts, int local_processes) {
+  using Kind = std::tuple<pid_t, std::string, std::string, std::string, std::string, Texts>;
+  static std::map<Kind, std::weak_ptr<GroupEndpoint>> shared;
   std::erase_if(shared, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<GroupEndpoint>& slot = shared[{getpid(), key, listen, interfaces, texts}];
+  std::weak_ptr<GroupEndpoint>& slot = shared[{getpid(), owner, key, listen, interfaces, texts}];
   if (auto endpoint = slot.lock()) return endpoint;
   GroupEndpointOptions options{{.listen = Address::resolve(listen), .key = Key::from_text(key)}};
   options.local_processes = local_processes;
@@ -56,8 +58,8 @@ std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std:
 /// class instead would need the very pybind11 that PyTorch was built with, which a conda environment may not have.
 class Carrier {
  public:
-  Carrier(std::string name, const c10::intrusive_ptr<Backend>& backend)
-      : name_(std::move(name)),
+  explicit Carrier(const c10::intrusive_ptr<Backend>& backend)
+      : name_(c10::str("taketurns carrier ", static_cast<const void*>(this))),
         id_(backend->id()),
         group_(c10::make_intrusive<c10d::ProcessGroup>(backend->getRank(), backend->getSize())) {
     group_->setBackend(c10::DeviceType::CPU, c10d::ProcessGroup::CUSTOM, backend);
@@ -87,21 +89,22 @@ void apply_settings(const Texts& texts, GroupOptions& options) {
 
 std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoint> endpoint, const std::string& name,
                               int rank, const std::vector<std::string>& members, std::vector<int> job_ranks,
-                              double timeout, const Texts& texts) {
+                              double timeout, const Texts& texts, std::optional<int> anchor) {
   GroupOptions options{.rank = rank, .name = name, .timeout = from_seconds(timeout), .job_ranks = std::move(job_ranks)};
   options.member_names = members;
+  options.anchor = anchor;
   apply_settings(texts, options);
-  return std::make_unique<Carrier>("taketurns " + name, c10::make_intrusive<Backend>(id, std::move(endpoint), options));
+  return std::make_unique<Carrier>(c10::make_intrusive<Backend>(id, std::move(endpoint), options));
 }
 
 std::unique_ptr<Carrier> carry(const c10::intrusive_ptr<Backend>& backend) {
-  return std::make_unique<Carrier>("taketurns " + backend->id(), backend);
+  return std::make_unique<Carrier>(backend);
 }
 
 std::unique_ptr<Carrier> change(SharedGroup& last, std::vector<int> excluded, int newcomers,
-                                std::optional<double> patience, std::optional<int> anchor, bool ends_other_groups,
+                                std::optional<double> patience, bool ends_other_groups,
                                 const py::function& release_gloo) {
-  const ChangeOptions options{std::move(excluded), newcomers, patience ? from_seconds(*patience) : kForever, anchor};
+  const ChangeOptions options{std::move(excluded), newcomers, patience ? from_seconds(*patience) : kForever};
   const auto release = [&](bool has_fault) {
     const py::gil_scoped_acquire gil;
     python::call(release_gloo, has_fault);
