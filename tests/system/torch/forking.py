@@ -12,7 +12,7 @@ import subprocess
 import sys
 
 # Neither Python nor PyTorch reads these before the program runs.
-_READ_LATE = ("TAKETURNS_", "MASTER_", "RANK", "WORLD_SIZE", "PYTEST_CURRENT_TEST")
+_READ_LATE = ("TAKETURNS_", "MASTER_", "RANK", "WORLD_SIZE", "NOTES_FOLDER", "PYTEST_CURRENT_TEST")
 _idle = []
 
 

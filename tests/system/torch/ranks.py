@@ -6,6 +6,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.parse
 from datetime import timedelta
 from pathlib import Path
 
@@ -59,6 +60,7 @@ def run(function, size, *arguments, ends_badly=(), launcher=lambda rank: [], **v
         try:
             for rank, log in enumerate(logs):
                 job = {"RANK": str(rank), "WORLD_SIZE": str(size), "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": port}
+                job["NOTES_FOLDER"] = folder
                 start = launcher(rank), command(function, *arguments), environment(**(job | variables))
                 processes.append(_start(*start, log))
             codes = [process.wait(PATIENCE) for rank, process in enumerate(processes) if rank not in ends_badly]
@@ -72,13 +74,17 @@ def run(function, size, *arguments, ends_badly=(), launcher=lambda rank: [], **v
     return outputs
 
 
+def _file_of(note):
+    return Path(os.environ["NOTES_FOLDER"], "note " + urllib.parse.quote(str(note), safe=" "))
+
+
 def tell(note):
-    """Passes a note to the other ranks, by a way that does not use the backend."""
-    dist.distributed_c10d._get_default_store().set(f"note {note}", "")
+    """Passes a note to the other ranks. It uses neither the backend nor the store, which ends with rank 0."""
+    _file_of(note).touch()
 
 
 def hear(note):
-    store, end = dist.distributed_c10d._get_default_store(), time.monotonic() + PATIENCE
-    while not store.check([f"note {note}"]):
+    file, end = _file_of(note), time.monotonic() + PATIENCE
+    while not file.exists():
         assert time.monotonic() < end
         time.sleep(0.002)
