@@ -10,6 +10,8 @@ JOBS_ON_A_HOST = 3
 PERIODS = 60  # A run lasts for so many of an equal job's iterations alone,
 BETWEEN_FAULTS = 30  # and faults come this many apart.
 OUTAGE = 3.0  # in seconds
+FULL_SIZE_JOBS = 60
+FULL_SIZE_BURST = 0.04  # one of those jobs' time on the link, in seconds
 
 
 @dataclass(frozen=True)
@@ -22,12 +24,13 @@ class Job:
     start: float
     end: float = math.inf  # All ranks are killed then,
     first_dies: float | None = None  # and rank 0 at this time.
+    nic: float = math.inf  # The stated rate of each rank's NIC, in bytes a second.
     foreign: str = ""  # The TCP of a job that is only other traffic, whatever the run's transport.
 
     def limit(self, rate: float) -> float:
         """A call's least time, if each host sends `rate` bytes a second."""
         hosts = len(set(self.hosts))
-        return 2 * (hosts - 1) / hosts * self.size / rate
+        return 2 * (hosts - 1) / hosts * self.size / min(rate, self.nic)
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,8 @@ class Case:
     jobs: list[Job]
     length: float
     frozen: dict[int, float] = field(default_factory=dict)  # These hosts' processes stop then, for an OUTAGE.
+    jobs_on_a_host: int = JOBS_ON_A_HOST
+    joining: float = 4.0  # A job's processes start so many seconds before its first call.
 
 
 @dataclass
@@ -90,10 +95,29 @@ class Cluster:
             jobs[index] = replace(jobs[index], end=3 * gap)
         return Case(jobs, 5 * gap, {self.draw.randrange(self.hosts): 2 * gap})
 
+    def full_size(self, periods: int, layers: int = FULL_SIZE_JOBS) -> Case:
+        """Each host stands for a rack, and has one rank of every job. All jobs are launched together."""
+        burst = FULL_SIZE_BURST * FULL_SIZE_JOBS / layers
+        period = layers * burst / LOAD
+        jobs = [self.job(list(range(self.hosts)), burst, period) for _ in range(layers)]
+        return Case(jobs, periods * period, jobs_on_a_host=layers, joining=10)
+
+    def full_size_with_nics(self) -> Case:
+        """The link is as fast as 15 ranks' NICs, so a job that is alone does not fill it."""
+        case = self.full_size(PERIODS)
+        return replace(case, jobs=[replace(job, nic=self.rate / 15, compute=2) for job in case.jobs])
+
+    def full_size_faults(self) -> Case:
+        """Half of the jobs start again together at 20 s, and a host freezes at 50 s. Cut another off at 70 s."""
+        case = self.full_size(34)
+        again = [replace(job, start=job.start + 21 + case.joining) for job in case.jobs[1::2]]
+        jobs = [replace(job, end=20) if index % 2 else job for index, job in enumerate(case.jobs)]
+        return replace(case, jobs=jobs + again, frozen={self.draw.randrange(self.hosts): 50})
+
     def crowd(self, size: int) -> Case:
         """One job with eight ranks on each host."""
         hosts = tuple(host for host in range(self.hosts) for _ in range(8))
-        return Case([Job(hosts, size, compute=0.5, start=12)], length=40)
+        return Case([Job(hosts, size, compute=0.5, start=0)], length=28, joining=16)
 
 
 CASES: dict[str, Callable[[Cluster], Case]] = {
@@ -104,6 +128,11 @@ CASES: dict[str, Callable[[Cluster], Case]] = {
     "uneven": Cluster.uneven,
     "beside-tcp": Cluster.beside_tcp,
     "faults": Cluster.faults,
+    "full-size": lambda cluster: cluster.full_size(PERIODS),
+    "full-size-short": lambda cluster: cluster.full_size(PERIODS // 4),
+    "full-size-8": lambda cluster: cluster.full_size(PERIODS, layers=8),
+    "full-size-nics": Cluster.full_size_with_nics,
+    "full-size-faults": Cluster.full_size_faults,
     "crowd-4MB": lambda cluster: cluster.crowd(4_000_000),
     "crowd-25MB": lambda cluster: cluster.crowd(25_000_000),
 }

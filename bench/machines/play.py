@@ -8,6 +8,7 @@ The cases are in cases.py.
 
 import argparse
 import json
+import math
 import os
 import resource
 import sched
@@ -20,9 +21,9 @@ from pathlib import Path
 
 from cases import OUTAGE, Job, make_case
 
-JOINING = 4.0  # A job's processes start so many seconds before its first call, or with the run.
+BETWEEN_RUNS = 2.0  # in seconds
 FIRST_PORT = 2000
-PORTS_OF_A_RUN = 200
+PORTS_OF_A_RUN = 1000
 PORTS_OF_A_JOB = 8  # one for each of its ranks on a host
 
 
@@ -50,63 +51,74 @@ class Rank:
         lines = self.output.read_text().splitlines() if self.process else []
         self.output.unlink(missing_ok=True)
         calls = [[round(float(word) - start, 5) for word in line.split()] for line in lines if line[:1].isdigit()]
-        errors = [line for line in lines if not line[:1].isdigit()]
-        return {"job": self.job, "rank": self.rank, "calls": calls, "errors": errors}
+        joined = next((float(line.split()[1]) - start for line in lines if line.startswith("joined ")), None)
+        errors = [line[:300] for line in lines if not line[:1].isdigit() and not line.startswith("joined ")]
+        return {"job": self.job, "rank": self.rank, "joined": joined, "calls": calls, "errors": errors}
 
 
-def ticks() -> tuple[int, int]:
-    """The host's stolen time, and all its time."""
-    times = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-    return times[-1], sum(times)
+def counters(interface: str) -> dict[str, int]:
+    """The bytes that the host has sent, and its cores' ticks."""
+    names = "user nice system idle disk interrupts soft_interrupts stolen".split()
+    ticks = dict(zip(names, map(int, Path("/proc/stat").read_text().split()[1:]), strict=False))
+    sent = int(Path("/sys/class/net", interface, "statistics/tx_bytes").read_text())
+    return {"sent": sent, "all": sum(ticks.values())} | ticks
 
 
-def processor_time() -> float:
+def usage_of_children() -> tuple[float, int]:
+    """Their processor time, and how often they have slept."""
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return usage.ru_utime + usage.ru_stime
+    return usage.ru_utime + usage.ru_stime, usage.ru_nvcsw
 
 
 def members_of(job: Job, addresses: list[str], port: int) -> list[str]:
     return [f"{addresses[host]}:{port + job.hosts[:rank].count(host)}" for rank, host in enumerate(job.hosts)]
 
 
-def play(options: argparse.Namespace, addresses: list[str], number: int, start: float) -> float:
-    """Plays one run, whose time 0 is `start` on the monotonic clock. Returns its length."""
+def play(options: argparse.Namespace, addresses: list[str], number: int, launch: float) -> float:
+    """Plays one run, whose first processes start at `launch` on the monotonic clock. Returns how long it takes."""
     name, contender, seed = options.runs[number].split(":")
     transport, _, library = contender.partition("@")
     case = make_case(name, int(seed), len(addresses), options.mbit * 125_000, options.burst)
+    start = launch + case.joining
     variables = os.environ | {"LD_LIBRARY_PATH": f"{library}:{os.environ.get('LD_LIBRARY_PATH', '')}"}
     events = sched.scheduler()
     ranks = []
     for index, job in enumerate(case.jobs):
-        members = members_of(job, addresses, FIRST_PORT + number % 64 * PORTS_OF_A_RUN + index * PORTS_OF_A_JOB)
+        members = members_of(job, addresses, FIRST_PORT + number % 14 * PORTS_OF_A_RUN + index * PORTS_OF_A_JOB)
         for place in (place for place, host in enumerate(job.hosts) if host == options.index):
             command = [options.job, "--transport", job.foreign or transport, "--rank", place, "--bytes", job.size]
             command += ["--compute", job.compute, "--iterations", 10**6, "--start", start + job.start, "--seed", index]
+            command += ["--nic", 8 * job.nic if math.isfinite(job.nic) else 0, "--times-join"]
             output = options.out / f"{options.index}-{index}-{place}.txt"
             rank = Rank(index, place, [*map(str, command), "--members", *members], variables, output)
             ranks.append(rank)
-            events.enterabs(start + (job.start if len(case.jobs) > 1 else 0) - JOINING, 0, rank.start)
+            events.enterabs(launch + job.start, 0, rank.start)
             dies = job.first_dies if place == 0 and job.first_dies else min(job.end, case.length)
             events.enterabs(start + dies, 0, rank.signal, (signal.SIGKILL,))
             if frozen := case.frozen.get(options.index):
                 events.enterabs(start + frozen, 0, rank.signal, (signal.SIGSTOP,))
                 events.enterabs(start + frozen + OUTAGE, 0, rank.signal, (signal.SIGCONT,))
-    (stolen, total), used = ticks(), processor_time()
+    samples: list[dict[str, int]] = []
+    for time_of_sample in (case.length / 2, case.length - 0.1):
+        events.enterabs(start + time_of_sample, 0, lambda: samples.append(counters(options.interface)))
+    used, slept = usage_of_children()
     try:
         events.run()
     finally:
         results = [rank.end(start) for rank in ranks]
     record = {"run": options.runs[number], "hosts": len(addresses), "mbit": options.mbit, "burst": options.burst}
     record |= {"ranks": results}
-    record |= {"stolen": (ticks()[0] - stolen) / (ticks()[1] - total), "processor": processor_time() - used}
+    record |= {"second_half": {name: samples[1][name] - samples[0][name] for name in samples[0]}}
+    record |= {"processor": usage_of_children()[0] - used, "sleeps": usage_of_children()[1] - slept}
     (options.out / f"{options.start:.0f}-{number:03}-{options.index}.json").write_text(json.dumps(record))
-    return case.length
+    return case.joining + case.length
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--hosts", required=True, help="their names, with commas between them")
     parser.add_argument("--index", type=int, required=True, help="this host's place among them")
+    parser.add_argument("--interface", default="eth0", help="the one whose bytes are counted")
     parser.add_argument("--mbit", type=float, required=True, help="the rate of each host's link")
     parser.add_argument("--burst", type=float, default=0.3, help="an equal job's time on the link, in seconds")
     parser.add_argument("--start", type=float, required=True, help="when to begin, in seconds since 1970")
@@ -117,7 +129,7 @@ def main() -> None:
     addresses = [socket.gethostbyname(host) for host in options.hosts.split(",")]
     start = options.start
     for number in range(len(options.runs)):
-        start += JOINING + 1
+        start += BETWEEN_RUNS
         start += play(options, addresses, number, start - time.time() + time.monotonic())
 
 
