@@ -56,6 +56,9 @@ class Witness {
   virtual void watch_if_room(const Target& peer) { watch(peer); }
   /// Keeps a further connection on each of these rails, as far as there is room. The end of any is the peer's.
   virtual void watch_rails(const Target& /*peer*/, const std::vector<NamedRail>& /*rails*/) {}
+  /// Connections are probed so seldom that a group's thousands cost little. Those with this peer are from now on probed
+  /// often or not, so that even a firewall with a short memory lets its end through.
+  virtual void probe_often(const Card& /*peer*/, bool /*is_often*/) {}
   virtual Sight sight_of(const Card& peer) const = 0;
   /// Whether the last connection has failed in the last few seconds, so that a new dial is likely to work.
   virtual bool has_just_broken(const Card& /*peer*/) const { return false; }

@@ -23,7 +23,7 @@ class WitnessSockets {
   struct Dial {
     Address peer;
     std::optional<Secret> secret;  // With the peer's, the connection is signed.
-    std::string interface {};
+    std::string interface{};
     bool may_use_listening_port = false;
   };
 
@@ -48,6 +48,8 @@ class WitnessSockets {
 
 /// Sets how the socket ends, also with its process. The peer does not take a reset for the end of this process.
 void close_in_order(const Descriptor& socket, bool is_orderly);
+/// Sets how often the kernel probes an idle connection. At first it does so seldom.
+void probe_often(const Descriptor& socket, bool is_often);
 /// Returns nothing unless the socket is connected.
 std::optional<Address> peer_address(const Descriptor& socket);
 /// Whether a failed dial was answered by ICMP.
