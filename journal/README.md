@@ -93,6 +93,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [what-only-the-application-knows](what-only-the-application-knows.md) | Refuse to resume until a sender has shown or named its source, and a receiver has said where it stands. | Stands |
 | [limits-of-the-threat-model](limits-of-the-threat-model.md) | Say which suspected holes lie outside the threat model. | Stands |
 | [bytes-that-are-not-checked](bytes-that-are-not-checked.md) | Add no check to shared memory or to decryption in place. | Stands |
+| [backing-off](backing-off.md) | Lengthen every retry and probe by one rule, from the peer's delay and losses. | Stands |
 
 ## The data path and the runtime
 
@@ -143,6 +144,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [deaths-that-cannot-show-sooner](deaths-that-cannot-show-sooner.md) | Wait for the limit wherever a healthy job would look the same as a death. | Stands |
 | [signed-connections](signed-connections.md) | Let only a signed TCP close free a vote. | Stands |
 | [places-for-callbacks](places-for-callbacks.md) | Let a C++ callback start collectives only in the groups that it names, and give C++ only futures that are done. | Stands |
+| [time-at-full-size](time-at-full-size.md) | Where the time of 60 real jobs on 50 machines goes. | A measurement |
 
 ## Interfaces
 

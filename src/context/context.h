@@ -11,6 +11,7 @@
 #include "context/notes.h"
 #include "context/open_task.h"
 #include "context/port_table.h"
+#include "context/retry_budget.h"
 #include "context/send_task.h"
 #include "context/shared_state.h"
 #include "context/spare_tasks.h"
@@ -30,6 +31,9 @@ class Outbox;
 
 /// How long a responder may delay a reply that the initiator has not asked to get at once.
 inline constexpr Duration kMaxAckDelay = std::chrono::milliseconds(1);
+
+/// A responder forgets a session that it has not heard for this long.
+inline constexpr Duration kSessionLife = std::chrono::seconds(10);
 
 /// How much an endpoint digests in one pass, beyond what it sends or receives. That takes about a millisecond.
 inline constexpr size_t kDigestedPerPass = 4 << 20;
@@ -77,6 +81,7 @@ struct Context {
   NicTable nics{platform.network, clock, events, *shared};
   AddressBook peers;
   NoteQueue notes{clock};
+  RetryBudget retries{clock};
   Time polls_until = Time::min();  ///< A fast flow is sending, and a late wake-up would idle its link.
   Bytes received;                  ///< Payload that the application has been handed.
   SpareTasks<SendTask> send_tasks;

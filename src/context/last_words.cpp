@@ -4,6 +4,8 @@ namespace taketurns {
 namespace {
 
 constexpr Duration kRepeatInterval = std::chrono::milliseconds(200);
+// A silent peer gets the words of only so many streams in each round, and of the others by turns.
+constexpr size_t kRepeatedInSilence = 16;
 
 }  // namespace
 
@@ -43,14 +45,16 @@ void ClosedSenders::repeat_soon() {
 }
 
 void ClosedSenders::repeat() {
-  for (auto sender = senders_.begin(); sender != senders_.end();) {
-    if (clock_.awake() < sender->second.until) {
-      hooks_.send(sender++->second.request);
-    } else {
-      sender = remove(sender);
-    }
+  for (auto sender = senders_.begin(); sender != senders_.end();)
+    sender = clock_.awake() < sender->second.until ? std::next(sender) : remove(sender);
+  const size_t count = hooks_.is_answered() ? senders_.size() : std::min(senders_.size(), kRepeatedInSilence);
+  auto sender = count < senders_.size() ? senders_.lower_bound(next_slot_) : senders_.begin();
+  for (size_t sent = 0; sent < count; ++sent, ++sender) {
+    if (sender == senders_.end()) sender = senders_.begin();
+    hooks_.send(sender->second.request);
+    next_slot_ = sender->first + 1;
   }
-  if (!senders_.empty()) timer_.set(clock_.now() + kRepeatInterval);
+  if (!senders_.empty()) timer_.set(clock_.now() + kRepeatInterval + hooks_.patience());
 }
 
 ClosedSenders::Senders::iterator ClosedSenders::remove(Senders::iterator sender) {

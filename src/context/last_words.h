@@ -17,6 +17,8 @@ class ClosedSenders {
  public:
   struct Hooks {
     std::function<void(const FrameWriter&)> send;
+    std::function<bool()> is_answered;
+    std::function<Duration()> patience;
     std::function<void(uint16_t slot)> free_slot;
   };
 
@@ -55,6 +57,7 @@ class ClosedSenders {
   Senders senders_;  // By slot.
   Slots addressed_;
   Slots unaddressed_;
+  uint16_t next_slot_ = 0;  // A round begins here.
   Timer timer_;
 };
 

@@ -25,10 +25,7 @@ CutProbes::CutProbes(Environment& environment, const Roster& roster, const Chart
               .rank = roster.rank,
               .directory = roster.directory,
               .silence = roster.silence,
-              .seat_of =
-                  [&charter](int rank) {
-                    return Seat{charter.members[rank].profile.card, charter.id};
-                  },
+              .seat_of = [&charter](int rank) { return Seat{charter.members[rank].profile.card, charter.id}; },
               .on_failed = [](int, const Error&) {},
               .on_stuck = [](int, bool) {},
               .on_blocked = [](int, const std::string&) {}},
@@ -72,7 +69,7 @@ std::optional<RankSet> CutProbes::failures(const RankSet& ranks) {
 
 CutProbes::Verdict CutProbes::judge(int rank, Trial& trial) {
   const Time now = roster_.transport.awake();
-  const Duration patience = roster_.transport.patience();
+  const Duration patience = roster_.transport.patience_with(roster_.directory.dialled(rank).value_or(Address()));
   const Time reached = gossip_.last_reached(rank);
   if (trial.test == Test::answer ? reached > trial.began : received_[rank] && channels_.is_done_with_all(rank))
     return Verdict::passed;

@@ -8,7 +8,7 @@ using namespace std::chrono_literals;
 // The wait grows with the silence so far. Hellos to a host that is switched off stay in the socket's buffer for seconds
 // while the kernel resolves its address, and too many would block other peers' data.
 constexpr int kWaitsPerSilence = 4;
-constexpr Duration kFirstWait = 10ms;  // The wait doubles from this up to kUsualWait.
+constexpr Duration kFirstWait = 10ms;  // Without a session, the wait doubles from this up to kUsualWait.
 constexpr Duration kUsualWait = 50ms;
 // With its jitter, this stays well below the least timeout of a receiver that has only just started.
 constexpr Duration kMaxWait = 300ms;
@@ -33,7 +33,8 @@ HelloSchedule::Attempt HelloSchedule::next(Time now, bool has_session) {
   if (all_attempts_++ == 0) next_fresh_port_ = now + kFirstFreshPort;
   const Duration silence = now - began_;
   const Duration longest = has_session ? kMaxWaitWithSession : kMaxWait;
-  const Duration wait = std::min(silence + kFirstWait, std::clamp(silence / kWaitsPerSilence, kUsualWait, longest));
+  const Duration wait = std::min(silence + (has_session ? kUsualWait : kFirstWait),
+                                 std::clamp(silence / kWaitsPerSilence, kUsualWait, longest));
   const auto others = static_cast<uint32_t>(ports_.share() - 1);
   // Several ports are used, because a firewall may pass only the listening port, or that port's path may be dead. The
   // wait is jittered so that Hellos do not meet the same full queue each time.

@@ -43,7 +43,7 @@ class PeerLinks {
   PeerLinks(Core& core, PeerId own, Callbacks callbacks);
 
   /// Probes the peer at this interval, or no longer if that is kForever. The two may also exchange news.
-  void probe(PeerId peer, Duration interval, bool exchanges_news);
+  void probe(PeerId peer, Duration interval, Duration silence, bool exchanges_news);
   /// Probes the peer for as long as it asks for that.
   void call(PeerId peer);
   Contact contact(PeerId peer) const;
@@ -68,6 +68,7 @@ class PeerLinks {
     std::optional<PeerRoute> route;  // The last that was known.
     std::optional<Address> answered_at;
     Duration interval = kForever;
+    Duration most_patience = kForever;
     bool wants_news = false;
     Time gives_news_until = Time::min();
     Time calls_until = Time::min();
@@ -89,6 +90,7 @@ class PeerLinks {
   void serve_all();
   void serve(PeerId peer, Link& link);
   void transmit(PeerId peer, Link& link);
+  Duration patience_with(const Link& link) const;
   Duration retry_time(const Link& link) const;
 
   Core& core_;

@@ -83,7 +83,8 @@ class PeerMonitor {
     Time refuted = Time::min();
     Time last_silent = Time::min();
     bool is_mourned = false;
-    bool has_rails = false;  // The witness has been told of them.
+    bool has_rails = false;        // The witness has been told of them.
+    bool is_probed_often = false;  // By the witness.
   };
 
   /// A subscriber's callback that is due.

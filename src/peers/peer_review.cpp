@@ -111,6 +111,8 @@ void PeerMonitor::update_probing(Peer& peer) {
   Duration interval = doubts_witness || (peer.is_checked && !peer.interests.empty()) ? kQuickProbes : kForever;
   const bool has_witness = sight_of(peer.card) == Sight::connected;
   bool exchanges_news = false;
+  bool is_close = false;
+  Duration silence = peer.least_silence;
   std::tuple last_terms(Watch::none, Duration(), false);
   for (const Interest& interest : peer.interests) {
     if (interest.watch == Watch::none || interest.state >= PeerState::ended) continue;
@@ -118,8 +120,12 @@ void PeerMonitor::update_probing(Peer& peer) {
     if (std::exchange(last_terms, terms) == terms) continue;  // Thousands of groups may ask for the same.
     interval = std::min(interval, probe_interval(interest, has_witness));
     exchanges_news |= interest.watch >= Watch::neighbour;
+    silence = std::min(silence, interest.owner->silence_);
+    is_close |= interest.watch != Watch::distant;
   }
-  links_.probe(peer.card.id, interval, exchanges_news);
+  if (witness_ && peer.card.witness.id != 0 && std::exchange(peer.is_probed_often, is_close) != is_close)
+    witness_->probe_often(peer.card.witness, is_close);
+  links_.probe(peer.card.id, interval, silence, exchanges_news);
   if (interval == kForever) {
     peer.probed_since = peer.expected_since = kNever;
   } else {

@@ -141,7 +141,7 @@ struct Addresses {
 /// failed such a trial, and the session's replies then go without it.
 struct MarkTrial {
   static constexpr int kType = 11;
-  static constexpr int kPairs = 8;
+  static constexpr int kPairs = 2;
   static constexpr uint32_t kFailed = 0;
 
   uint32_t trial = kFailed;

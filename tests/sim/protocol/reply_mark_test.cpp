@@ -83,5 +83,23 @@ TEST_P(MarkedReplies, KeepTheirMarkThroughCutsAndLoss) {
   EXPECT_TRUE(are_marked());
 }
 
+TEST_P(MarkedReplies, KeepTheirMarkAmongManyFlowsThatLosePackets) {
+  std::vector<SpineRig::Link> links;
+  while (links.size() < 20) links.push_back(rig.connect_new_pair());
+  Random random(GetParam());
+  rig.filter = [&](const sim::Datagram&) { return !random.chance(0.25); };
+  for (int step = 0; step < 1200; ++step, rig.run_for(50ms)) {
+    for (const SpineRig::Link& each : links) SpineRig::queue(each, 1, 100);
+  }
+  rig.filter = nullptr;
+  rig.run_for(5s);
+  int plain_replies = 0;
+  rig.filter = [&](const sim::Datagram& packet) {
+    return plain_replies += packet.bytes[0] == std::byte{kind::kReply} && packet.dscp == 0 ? 1 : 0, true;
+  };
+  rig.run_for(1s);
+  EXPECT_EQ(plain_replies, 0);
+}
+
 }  // namespace
 }  // namespace taketurns

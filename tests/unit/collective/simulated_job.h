@@ -213,6 +213,8 @@ class SimulatedJob {
   Planner planner(int rank) const { return {rank, options_.members}; }
   void after(Duration time, std::function<void()> action) { queue_.after(time, std::move(action)); }
 
+  void inject(const sim::Datagram& datagram) { fabric_.send(datagram); }
+
   void wake_witnesses() {
     for (int rank = 0; rank < size(); ++rank) {
       hosts[rank].run([this, rank] {
