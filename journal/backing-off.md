@@ -63,4 +63,4 @@ A third of the wide join's packets are TCP's: a signed dial that takes 0.1 s get
 
 ## What it costs
 
-On a path of over 50 ms, every retry but the first tail probe waits twice the excess longer. Two cuts or pauses with only one ack between them slow the next repair by up to 0.9 s.
+On a path of over 50 ms, every retry but the first tail probe waits twice the excess longer. Two cuts or pauses of under a second with only one ack between them slow the next repair by up to 0.9 s.

@@ -7,7 +7,8 @@ using namespace std::chrono_literals;
 
 // The usual intervals between retries allow for a reply that takes this long.
 constexpr Duration kTimelyReply = 50ms;
-// A longer wait is a cut or a pause, and two of those in a row must not slow the repair much.
+// Losses seldom make a flow wait this long, beyond its patience. Such a wait is a cut or a pause, and does not count.
+constexpr Duration kShortestCut = 1s;
 constexpr Duration kLongestWaitCounted = 500ms;
 constexpr Duration kLongestLag = 1500ms;
 // Without a reply, what has been learned is gone after this many times its own length.
@@ -26,6 +27,7 @@ void Backoff::on_round_trip(Time sent) {
 }
 
 void Backoff::on_ack(Duration waited) {
+  if (waited > kShortestCut + 2 * usual_wait_) waited = {};
   usual_wait_ = std::max(usual_wait_ * 3 / 4, std::min({waited, last_wait_, kLongestWaitCounted}));
   last_wait_ = waited;
   last_heard_ = clock_.now();
