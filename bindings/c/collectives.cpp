@@ -69,6 +69,7 @@ GroupOptions group_options_of(const taketurns_group_options& given) {
   if (given.generation) chosen.generation = *given.generation;
   if (given.timeout_after_death != 0)
     chosen.timeout_after_death = seconds_argument(given.timeout_after_death, "timeout_after_death");
+  if (given.anchor) chosen.anchor = *given.anchor;
   if (given.name) chosen.name = given.name;
   if (given.timeout != 0) chosen.timeout = seconds_argument(given.timeout, "timeout");
   if (given.silence != 0) chosen.silence = seconds_argument(given.silence, "silence");

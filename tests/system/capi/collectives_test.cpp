@@ -149,6 +149,29 @@ TEST_F(CCollectives, ACallThatIsRefusedInACallbackThatRunsAtOnceStartsNothing) {
   ASSERT_OK(taketurns_operation_wait(receiving, INFINITY));
 }
 
+TEST_F(CCollectives, AGroupTakesAnAnchor) {
+  char addresses[2][TAKETURNS_ADDRESS_SIZE];
+  const char* const members[] = {addresses[0], addresses[1]};
+  for (const int rank : {0, 1}) ASSERT_OK(taketurns_group_endpoint_address(endpoints_[rank], addresses[rank]));
+  on_both_ranks([&](int32_t rank, taketurns_group*) {
+    int anchor = 2;
+    Owned<taketurns_group, taketurns_group_free> differing, group, next;
+    taketurns_group_options options{.rank = rank, .size = 2, .members = members, .name = "one", .anchor = &anchor};
+    ASSERT_THAT(taketurns_group_open(endpoints_[rank], &options, &group),
+                FailsWith(TAKETURNS_INVALID_ARGUMENT, "anchor"));
+    anchor = rank;
+    ASSERT_OK(taketurns_group_open(endpoints_[rank], &options, &differing));
+    ASSERT_THAT(taketurns_barrier(differing, nullptr), FailsWith(TAKETURNS_INCOMPATIBLE, "same anchor"));
+    anchor = 1;
+    options.name = "other";
+    ASSERT_OK(taketurns_group_open(endpoints_[rank], &options, &group));
+    ASSERT_OK(taketurns_barrier(group, nullptr));
+    ASSERT_THAT(taketurns_group_shrink(group, &anchor, 1, &next),
+                FailsWith(TAKETURNS_INVALID_ARGUMENT, "the anchor cannot be excluded"));
+    ASSERT_OK(taketurns_group_shrink(group, nullptr, 0, &next));
+  });
+}
+
 TEST_F(CCollectives, AGroupShrinksAndTakesTheExcludedRankInAgain) {
   char address[TAKETURNS_ADDRESS_SIZE];
   ASSERT_OK(taketurns_group_endpoint_address(endpoints_[1], address));
