@@ -21,6 +21,15 @@ class CallOrder {
   /// The place of calls that are made outside any other, which is always last.
   static constexpr Id kEnd = 0;
 
+  /// The sends or receives whose order decides which of them meets which message.
+  struct Mailbox {
+    bool sends;
+    int tag;
+    int peer;
+
+    auto operator<=>(const Mailbox&) const = default;
+  };
+
   /// `submit` is given the calls in their order.
   CallOrder(Backlog& backlog, std::function<void(Plan, Completion)> submit)
       : backlog_(backlog), submit_(std::move(submit)) {}
@@ -31,6 +40,9 @@ class CallOrder {
   /// comes later than that, the place follows it directly.
   void keep(Id place, Id outer, Id call);
   void give_up(Id place);
+  /// A send or receive is never held, since an earlier callback may wait for its effect. Returns false for one in a
+  /// place if one at the end has overtaken it.
+  bool add_message(Id place, Id call, const Mailbox& mailbox);
   /// Submits all the calls that are held, and holds no more.
   void stop();
 
@@ -50,6 +62,7 @@ class CallOrder {
   struct Entry {
     Id id;
     Id outer;
+    Id root;                   // For a place, the outermost one that has led to it.
     std::optional<Call> call;  // A place has none, and stands behind the calls that it has received.
   };
   using Entries = std::list<Entry>;
@@ -64,6 +77,8 @@ class CallOrder {
   Entries entries_;  // The first is a place, unless the backlog has yet to submit it.
   std::map<Id, Entries::iterator> by_id_;
   std::multimap<Id, const Completion*> held_;
+  std::map<Mailbox, Id> last_messages_;  // Those at the end that were made while a place was kept.
+  size_t messages_to_keep_ = 0;
   bool stopped_ = false;
 };
 

@@ -90,8 +90,7 @@ BarrierPattern BarrierPattern::for_join(int rank, int size) {
   return pattern;
 }
 
-ClosingBarrier::ClosingBarrier(const BarrierPattern& pattern, int rank, const Signature& call)
-    : pattern_(pattern), known_{.element = call.element, .stated_by = rank} {
+ClosingBarrier::ClosingBarrier(const BarrierPattern& pattern) : pattern_(pattern) {
   assert(pattern.sources.size() <= std::numeric_limits<decltype(heard_)>::digits);
 }
 
@@ -106,9 +105,8 @@ bool ClosingBarrier::has_heard(size_t sources) const {
 
 bool ClosingBarrier::take(int peer, const Token& token) {
   const uint64_t bit = bit_of(peer) & ~heard_;
-  if (bit == 0 || !known_.element.goes_with(token.element)) return false;
+  if (bit == 0) return false;
   heard_ |= bit;
-  if (known_.element.name().empty()) known_ = {token.element, token.stated_by, known_.megabits};
   state_rate(token.megabits);
   return true;
 }

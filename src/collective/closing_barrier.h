@@ -3,7 +3,6 @@
 
 #include <optional>
 
-#include "plan/signature.h"
 #include "plan/topology.h"
 
 namespace taketurns::collective {
@@ -28,22 +27,21 @@ struct BarrierPattern {
 /// A rank enters it once it holds its result, so passing it proves that all data was delivered. An acknowledgement
 /// could not: a lost one does not tell a rank that has finished and exited from one that was killed.
 ///
-/// Its tokens also tell every rank what any rank has stated.
+/// Its tokens also tell every rank the rate that any rank has stated.
 class ClosingBarrier {
  public:
   struct Token {
-    ElementType element;
-    int32_t stated_by = 0;  // The rank whose type that is.
     uint32_t megabits = 0;  // The greatest rate that any rank has measured in this call.
+    uint32_t padding = 0;
   };
 
   /// The pattern must outlive it.
-  ClosingBarrier(const BarrierPattern& pattern, int rank, const Signature& call);
+  explicit ClosingBarrier(const BarrierPattern& pattern);
 
   const Token& known() const { return known_; }
   /// Call it before any peer is told.
   void state_rate(uint32_t megabits) { known_.megabits = std::max(known_.megabits, megabits); }
-  /// Returns false if the token does not go with what is known, or is not due from this peer.
+  /// Returns false if the token is not due from this peer.
   bool take(int peer, const Token& token);
   /// The next peer that must be sent known(), if there is one now.
   std::optional<int> next_to_tell();

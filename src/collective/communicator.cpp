@@ -80,14 +80,28 @@ void Communicator::on_backlog_change() {
   report_closed();
 }
 
-void Communicator::send(Input data, int destination, int tag, ElementType type, Completion completion) {
+void Communicator::send(Input data, int destination, int tag, const MessageTerms& terms, Completion completion,
+                        std::optional<CallOrder::Id> place) {
+  check_overtaking({true, tag, destination}, place, completion.id);
   if (stopped_) return completion.finish(stopped_, -1);
-  point_to_point_.send(data, destination, tag, type, meter_.message(destination, data.size(), std::move(completion)));
+  point_to_point_.send(data, destination, tag, terms, meter_.message(destination, data.size(), std::move(completion)));
 }
 
-void Communicator::receive(Output data, int source, int tag, ElementType type, Completion completion) {
+void Communicator::receive(Output data, int source, int tag, const MessageTerms& terms, Completion completion,
+                           std::optional<CallOrder::Id> place) {
+  check_overtaking({false, tag, source}, place, completion.id);
   if (stopped_) return completion.finish(stopped_, -1);
-  point_to_point_.receive(data, source, tag, type, meter_.message(source, data.size(), std::move(completion)));
+  point_to_point_.receive(data, source, tag, terms, meter_.message(source, data.size(), std::move(completion)));
+}
+
+void Communicator::check_overtaking(const CallOrder::Mailbox& mailbox, std::optional<CallOrder::Id> place,
+                                    CallOrder::Id call) {
+  if (stopped_ || !place || order_.add_message(*place, call, mailbox)) return;
+  fail_locally(
+      {ErrorCode::invalid_argument,
+       fmt::format("a callback's {0} with tag {1} was overtaken by a later {0} of its caller's, so the two may have "
+                   "been swapped. Give a callback's messages tags of their own",
+                   mailbox.sends ? "send" : "receive", mailbox.tag)});
 }
 
 bool Communicator::withdraw(uint64_t id) {

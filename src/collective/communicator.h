@@ -34,8 +34,10 @@ class Communicator {
   void submit(Plan plan, Completion completion, CallOrder::Id place = CallOrder::kEnd);
   void keep_place(CallOrder::Id place, CallOrder::Id outer, CallOrder::Id call) { order_.keep(place, outer, call); }
   void give_up_place(CallOrder::Id place);
-  void send(Input data, int destination, int tag, ElementType type, Completion completion);
-  void receive(Output data, int source, int tag, ElementType type, Completion completion);
+  void send(Input data, int destination, int tag, const MessageTerms& terms, Completion completion,
+            std::optional<CallOrder::Id> place = {});
+  void receive(Output data, int source, int tag, const MessageTerms& terms, Completion completion,
+               std::optional<CallOrder::Id> place = {});
   /// Forgets a receive that has matched no message, without finishing it. Returns whether there was one.
   bool withdraw(uint64_t id);
   bool redirect(uint64_t id, Output data) { return point_to_point_.redirect(id, data); }
@@ -86,6 +88,7 @@ class Communicator {
   void continue_ending_calls();
   void on_outcome(const Succession::Outcome& outcome);
   void check_held_calls();
+  void check_overtaking(const CallOrder::Mailbox& mailbox, std::optional<CallOrder::Id> place, CallOrder::Id call);
   void stop(const Error& error);
   void continue_closing();
   void leave(const Error& error);

@@ -24,6 +24,7 @@ struct Completion {
   /// Tells the operation from the others of its group.
   uint64_t id = 0;
   Staging* staging = nullptr;
+  bool* has_label = nullptr;  // A receive sets it before it finishes. See Operation::has_label().
 };
 
 }  // namespace taketurns::collective

@@ -37,7 +37,7 @@ void EagerExchange::open(Call& call, uint64_t sequence, const Plan& plan) {
   call.sequence_ = sequence;
   call.plan_ = &plan;
   calls_.emplace(sequence, &call);
-  call.barrier_.emplace(sequence == 0 ? join_pattern_ : pattern_, rank_, plan.call);
+  call.barrier_.emplace(sequence == 0 ? join_pattern_ : pattern_);
   if (size_ == 1) return;
 
   const auto link_to = [&](int peer) -> Call::Link& {
@@ -108,15 +108,8 @@ void EagerExchange::deliver(int peer, Payload message) {
       if (const auto other = take_header<Signature>(message.bytes); !agree(call.plan_->call, other))
         throw mismatch(call.plan_->call, other);
     }
-    const ClosingBarrier::Token& known = call.barrier_->known();
-    if (!call.barrier_->take(peer, token)) {
-      throw mismatch_in(sequence,
-                        known.element.goes_with(token.element)
-                            ? fmt::format("{} and {} are not in the same group", self(), membership_.name(peer))
-                            : fmt::format("in {}, {} has {}, but {} has {}", describe(call.plan_->call),
-                                          membership_.name(known.stated_by), known.element.name(),
-                                          membership_.name(token.stated_by), token.element.name()));
-    }
+    if (!call.barrier_->take(peer, token))
+      throw mismatch_in(sequence, fmt::format("{} and {} are not in the same group", self(), membership_.name(peer)));
     return;
   }
   const auto found = call.links_.find(peer);

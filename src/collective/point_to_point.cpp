@@ -57,20 +57,20 @@ PointToPoint::PointToPoint(Membership& membership, Backlog& backlog, Duration ti
                                         },
                                     .on_deadlock = [this] { on_deadlock(); }}) {}
 
-PointToPoint::Pending PointToPoint::pending(int peer, int tag, ElementType type, Completion completion) {
+PointToPoint::Pending PointToPoint::pending(int peer, int tag, const MessageTerms& terms, Completion completion) {
   ++activity_;
   timer_.fire_by(transport_.awake() + completion.timeout - Membership::inquiry_lead(completion.timeout));
   timer_.fire_by(transport_.awake() + WaitReporter().time_left({}));
   reminder_timer_.fire_by(transport_.awake() + kReceiveReminder);
-  return {peer, tag, type, std::move(completion), {}, {}, transport_.now() - transport_.awake()};
+  return {peer, tag, terms, std::move(completion), {}, {}, transport_.now() - transport_.awake()};
 }
 
-void PointToPoint::send(Input data, int destination, int tag, ElementType type, Completion completion) {
+void PointToPoint::send(Input data, int destination, int tag, const MessageTerms& terms, Completion completion) {
   if (const std::optional<Error> error = absence(destination, "send to")) return completion.finish(error, -1);
   if (last_calls_.has_ended()) return completion.finish(last_calls_.doom(rank_, "send"), -1);
   const auto send = sends_
                         .emplace(std::pair(destination, sends_made_++),
-                                 Send{pending(destination, tag, type, std::move(completion)), data})
+                                 Send{pending(destination, tag, terms, std::move(completion)), data})
                         .first;
   if (Staging* const staging = send->second.completion.staging)
     for_each_piece(data, piece_size(true), [&](Input piece) { send->second.loads.push_back(staging->load(piece)); });
@@ -95,7 +95,7 @@ bool PointToPoint::must_hold_back(const Send& send) {
 // A send is announced at once, to keep its order, so one that is staged cannot bring its data along.
 void PointToPoint::announce(uint64_t number, Send& send) {
   const bool is_staged = !send.loads.empty();
-  const Header request{Kind::request_to_send, send.tag, number, send.data.size(), send.type, is_staged ? 1U : 0U};
+  const Header request{Kind::request_to_send, send.tag, number, send.data.size(), send.terms, is_staged ? 1U : 0U};
   open(send.peer);
   Peer& peer = peers_[send.peer];
   const bool is_small = send.data.size() <= kMaxEagerBytes && !is_staged;
@@ -111,13 +111,13 @@ void PointToPoint::announce(uint64_t number, Send& send) {
   ask_if_ended(send.peer);
 }
 
-void PointToPoint::receive(Output data, int source, int tag, ElementType type, Completion completion) {
+void PointToPoint::receive(Output data, int source, int tag, const MessageTerms& terms, Completion completion) {
   if (const std::optional<Error> error = absence(source, "receive from")) return completion.finish(error, -1);
   if (last_calls_.has_ended()) return completion.finish(last_calls_.doom(rank_, "receive"), -1);
   const Ticket ticket = next_ticket_++;
   tickets_by_id_.emplace(completion.id, ticket);
-  const auto receive =
-      receives_.emplace_hint(receives_.end(), ticket, Receive{pending(source, tag, type, std::move(completion)), data});
+  const auto receive = receives_.emplace_hint(receives_.end(), ticket,
+                                              Receive{pending(source, tag, terms, std::move(completion)), data});
   if (Staging* const staging = receive->second.completion.staging) receive->second.loads = staging->load({});
   const Ticket request = announced_.first(source, tag);
   if (request == TagIndex::kNone) posted_.add(source, tag, ticket);
@@ -279,18 +279,24 @@ void PointToPoint::on_request(Request request) {
   unmatched_.emplace(next_ticket_++, std::move(request));
 }
 
+void PointToPoint::check_match(const Receive& receive, const Request& request) const {
+  const auto mismatch = [&](const auto& sent, const auto& expected) {
+    return Error(ErrorCode::incompatible,
+                 fmt::format("{} sent {} with tag {}, but {} {}", membership_.name(request.peer), sent,
+                             request.header.tag, membership_.name(rank_), expected));
+  };
+  const MessageTerms& theirs = request.header.terms;
+  if (request.header.size != receive.data.size())
+    throw mismatch(fmt::format("{} bytes", request.header.size), fmt::format("expects {}", receive.data.size()));
+  if (theirs.type != receive.terms.type)
+    throw mismatch(collective::describe(theirs.type),
+                   fmt::format("expects {}", collective::describe(receive.terms.type)));
+}
+
 void PointToPoint::match(Receives::iterator entry, const Request& request) {
   Receive& receive = entry->second;
-  if (request.header.size != receive.data.size()) {
-    throw Error(ErrorCode::incompatible,
-                fmt::format("{} sent {} bytes with tag {}, but {} expects {}", membership_.name(request.peer),
-                            request.header.size, request.header.tag, membership_.name(rank_), receive.data.size()));
-  }
-  if (!receive.type.goes_with(request.header.type)) {
-    throw Error(ErrorCode::incompatible, fmt::format("{} sent {} with tag {}, but {} expects {}",
-                                                     membership_.name(request.peer), request.header.type.name(),
-                                                     request.header.tag, membership_.name(rank_), receive.type.name()));
-  }
+  check_match(receive, request);
+  if (receive.completion.has_label != nullptr) *receive.completion.has_label = request.header.terms.has_label != 0;
   receive.peer = request.peer;
   receive.number = request.header.number;
   if (request.data.bytes.size() == request.header.size) {

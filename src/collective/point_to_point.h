@@ -14,6 +14,12 @@
 
 namespace taketurns::collective {
 
+/// What a send and its receive state beside their tag and size. It travels as it lies in memory.
+struct MessageTerms {
+  ElementType type;
+  uint64_t has_label = 0;  // See Operation::has_label(). It is not compared.
+};
+
 /// A sender announces each message with a request to send, which the receiver matches against its posted receives, so
 /// tags can be taken in any order. A small message follows its request's header, unless others are under way. Any other
 /// is a rendezvous: it is sent when the receiver has posted its buffer, and goes straight into that. Nothing is sent or
@@ -25,8 +31,8 @@ class PointToPoint {
  public:
   PointToPoint(Membership& membership, Backlog& backlog, Duration timeout_after_death, std::function<void()> on_change);
 
-  void send(Input data, int destination, int tag, ElementType type, Completion completion);
-  void receive(Output data, int source, int tag, ElementType type, Completion completion);
+  void send(Input data, int destination, int tag, const MessageTerms& terms, Completion completion);
+  void receive(Output data, int source, int tag, const MessageTerms& terms, Completion completion);
   bool withdraw(uint64_t id);
   bool redirect(uint64_t id, Output data);
   /// Starts the operations that were called before the join had succeeded.
@@ -74,14 +80,14 @@ class PointToPoint {
     int32_t tag = 0;
     uint64_t number = 0;  // Of the send.
     uint64_t size = 0;
-    ElementType type;
+    MessageTerms terms;
     uint64_t is_staged = 0;  // In a request, by the sender. In a clearing, by either side.
   };
 
   struct Pending {
     int peer;
     int tag;
-    ElementType type;
+    MessageTerms terms;
     Completion completion;
     // These are as of the last check of its deadline.
     Duration waited{};  // Without the time for which the process was frozen.
@@ -145,7 +151,7 @@ class PointToPoint {
 
   template <class Action>
   void guarded(Action action);
-  Pending pending(int peer, int tag, ElementType type, Completion completion);
+  Pending pending(int peer, int tag, const MessageTerms& terms, Completion completion);
   void signal(int peer, Kind kind, uint64_t number = 0);
   bool must_hold_back(const Send& send);
   void announce(uint64_t number, Send& send);
@@ -159,6 +165,7 @@ class PointToPoint {
   Request take_unmatched(Ticket ticket);
   Receives::iterator unmatched_receive(uint64_t id);
   Completion take_receive(Receives::iterator receive);
+  void check_match(const Receive& receive, const Request& request) const;
   void match(Receives::iterator entry, const Request& request);
   void send_receipt(Receives::iterator receive);
   void finish_receives(int peer);

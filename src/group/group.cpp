@@ -79,6 +79,14 @@ Communicator::Callbacks recording_in(const std::shared_ptr<GroupState>& group) {
               }};
 }
 
+/// Returns whether another thread made the last call. The system gives a new thread the id of one that has ended.
+bool note_caller(GroupState& group) {
+  static std::atomic<uint64_t> threads = 0;
+  thread_local const uint64_t own = ++threads;
+  const uint64_t last = group.last_caller.exchange(own);
+  return last != 0 && last != own;
+}
+
 template <class Block>
 std::vector<Block> split(Block buffer, int count) {
   if (count < 1 || buffer.size() % count != 0) {
@@ -178,17 +186,18 @@ class Group::Implementation {
 
   template <class Action>
   Operation start(Kind kind, Action action) {
-    return state_.start(
-        std::make_shared<Operation::State>(group_, kind),
-        [&state = state_, group = group_, action = std::move(action), timeout = timeout_.load(),
-         staging = StagingScope::current()](const OperationState& operation) {
-          if (group->communicator == nullptr) return state.finish(operation, Communicator::closed_error());
-          const auto finish = [&state, operation](const std::optional<Error>& error, int source) {
-            state.finish(operation, error, source);
-          };
-          action(*group->communicator,
-                 Completion{timeout, finish, [operation] { return operation->attention(); }, operation->id(), staging});
-        });
+    return state_.start(std::make_shared<Operation::State>(group_, kind),
+                        [&state = state_, group = group_, action = std::move(action), timeout = timeout_.load(),
+                         staging = StagingScope::current()](const OperationState& operation) {
+                          if (group->communicator == nullptr)
+                            return state.finish(operation, Communicator::closed_error());
+                          const auto finish = [&state, operation](const std::optional<Error>& error, int source) {
+                            state.finish(operation, error, source);
+                          };
+                          action(*group->communicator,
+                                 Completion{timeout, finish, [operation] { return operation->attention(); },
+                                            operation->id(), staging, &operation->has_label});
+                        });
   }
 
   Operation submit(Plan plan, ElementType type = {}) {
@@ -197,10 +206,16 @@ class Group::Implementation {
     plan.call.element = type;
     plan.call.label = Places::label(*group_);
     plan.call.is_from_callback = Places::is_in_a_callback() ? 1 : 0;
+    if (plan.call.is_from_callback == 0 && !first_options.callbacks_keep_their_calls)
+      plan.call.has_changed_thread = note_caller(*group_) ? 1 : 0;
     return start(Kind::collective, [shared = std::make_shared<Plan>(std::move(plan)), place = Places::current(*group_)](
                                        Communicator& communicator, Completion completion) {
       communicator.submit(std::move(*shared), std::move(completion), place);
     });
+  }
+
+  collective::MessageTerms terms_of(ElementType type) const {
+    return {type, Places::label(*group_)[0] != '\0' ? 1U : 0U};
   }
 
   void check_peer(int peer, std::string_view role) const {
@@ -262,6 +277,10 @@ class Group::Implementation {
 
 Group::Group(const GroupEndpoint& endpoint, GroupOptions options) {
   options = checked(std::move(options), endpoint.address());
+  require(
+      !Places::is_in_a_callback() || options.members.size() == 1 || options.generation ||
+          options.name != GroupOptions().name,
+      "a group that a callback opens needs a name of its own, or it could meet one that another rank opens outside");
   if (options.members.front().port == 0) {  // A group of one may grow.
     options.members = {endpoint.address()};
     options.member_names.clear();
@@ -337,16 +356,20 @@ Operation Group::all_to_all(const std::vector<Input>& inputs, const std::vector<
 Operation Group::send(Input data, int destination, int tag, ElementType type) {
   implementation_->check_peer(destination, "destination");
   collective::check_whole_elements(data.size(), type);
+  const collective::MessageTerms terms = implementation_->terms_of(type);
+  const auto place = Places::for_message(*implementation_->state());
   return implementation_->start(Kind::send, [=](Communicator& communicator, Completion completion) {
-    communicator.send(data, destination, tag, type, std::move(completion));
+    communicator.send(data, destination, tag, terms, std::move(completion), place);
   });
 }
 
 Operation Group::receive(Output data, int source, int tag, ElementType type) {
   if (source != kAnySource) implementation_->check_peer(source, "source");
   collective::check_whole_elements(data.size(), type);
+  const collective::MessageTerms terms = implementation_->terms_of(type);
+  const auto place = Places::for_message(*implementation_->state());
   return implementation_->start(Kind::receive, [=](Communicator& communicator, Completion completion) {
-    communicator.receive(data, source, tag, type, std::move(completion));
+    communicator.receive(data, source, tag, terms, std::move(completion), place);
   });
 }
 

@@ -20,6 +20,7 @@ struct GroupState {
   const std::weak_ptr<GroupEndpoint::State> endpoint;  // It outlives every operation that has not ended.
   std::atomic<CallOrder::Id> last_id = CallOrder::kEnd;
   std::atomic<size_t> operations_not_done = 0;
+  std::atomic<uint64_t> last_caller = 0;  // The number of the thread that made the last collective outside callbacks.
 
   // These are used only with the endpoint locked.
   bool is_open = false;

@@ -177,6 +177,8 @@ bool Operation::took_effect() const {
 
 int Operation::source() const { return state_->has_ended() ? state_->source_ : -1; }
 
+bool Operation::has_label() const { return state_->has_ended() && state_->has_label; }
+
 bool Operation::withdraw() const {
   const auto endpoint = state_->group_->endpoint.lock();
   return endpoint && state_->kind_ == State::Kind::receive && endpoint->withdraw(state_, *state_->group_);

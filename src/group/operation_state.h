@@ -29,6 +29,7 @@ class Operation::State : public std::enable_shared_from_this<State> {
   collective::Attention attention() const { return attention_.read(); }
 
   bool has_begun = false;  // Whether its group has been given it. The endpoint's lock guards this.
+  bool has_label = false;  // It never changes once the operation has ended.
   /// Adds a callback, or runs it if the operation is done.
   void attach(std::function<void()> action);
   void on_done(const collective::Places::Groups& groups, std::function<void()> action);

@@ -28,6 +28,10 @@ class Places {
   /// The place that the calling thread is filling in this group, or the end if it runs no callback. Throws
   /// Error(invalid_argument) if it runs one that has no place there.
   static CallOrder::Id current(const GroupState& group);
+  /// The same, but nothing for a callback that has no place there.
+  static std::optional<CallOrder::Id> for_message(const GroupState& group) {
+    return may_call(group) ? std::optional(current(group)) : std::nullopt;
+  }
   /// Each place has a label of its own, so that a call's label does not depend on when a callback runs.
   static Label label(GroupState& group);
   static void set_label(GroupState& group, const Label& label);

@@ -14,12 +14,18 @@ std::string describe(const Label& label) {
   return text.empty() ? "no label" : fmt::format("the label \"{}\"", text);
 }
 
+bool differ_in_thread(const Signature& own, const Signature& other) {
+  return (own.was_held != 0 || other.was_held != 0) && own.has_changed_thread != other.has_changed_thread;
+}
+
 }  // namespace
+
+std::string_view describe(const ElementType& type) { return type.name().empty() ? "plain bytes" : type.name(); }
 
 bool agree(const Signature& own, const Signature& other) {
   return std::memcmp(&own, &other, offsetof(Signature, sent)) == 0 && own.sent == other.expected &&
-         own.expected == other.sent && own.element.goes_with(other.element) && own.label == other.label &&
-         own.is_from_callback == other.is_from_callback;
+         own.expected == other.sent && own.element == other.element && own.label == other.label &&
+         own.is_from_callback == other.is_from_callback && !differ_in_thread(own, other);
 }
 
 std::string describe(const Signature& call) {
@@ -53,12 +59,21 @@ std::string describe_mismatch(const Signature& own, const Signature& other, cons
     return fmt::format("{} called {} in a callback, but {} did not. {}", is_own ? self : peer, call,
                        is_own ? peer : self, kRule);
   }
+  if (differ_in_thread(own, other)) {
+    const bool is_own = own.has_changed_thread != 0;
+    return fmt::format(
+        "{} called {} on another thread than its last collective, but {} did not, and a callback was pending. A "
+        "callback must "
+        "make its collectives on its own thread. If all do, set callbacks_keep_their_calls",
+        is_own ? self : peer, call, is_own ? peer : self);
+  }
   if (own.label != other.label) {
     return fmt::format("{} called {} with {}, but {} with {}. {}", self, call, describe(own.label), peer,
                        describe(other.label), kRule);
   }
-  if (!own.element.goes_with(other.element)) {
-    return fmt::format("in {}, {} has {}, but {} has {}", call, self, own.element.name(), peer, other.element.name());
+  if (own.element != other.element) {
+    return fmt::format("in {}, {} has {}, but {} has {}", call, self, describe(own.element), peer,
+                       describe(other.element));
   }
   if (own.root != other.root) {
     const auto anchor = [](int rank) { return rank < 0 ? "none" : fmt::format("rank {}", rank); };

@@ -41,12 +41,17 @@ struct Signature {
   ElementType element;    // Stated only by calls that do not reduce.
   Label label{};
   uint8_t is_from_callback = 0;
+  /// A call that has waited for a callback may have overtaken one which that handed to another thread. If it did not on
+  /// all ranks, it meets a call from that thread.
+  uint32_t was_held = 0;
+  uint32_t has_changed_thread = 0;
 };
 static_assert(std::has_unique_object_representations_v<Signature>);
 
 /// Whether the two ends of a link have made the same call.
 bool agree(const Signature& own, const Signature& other);
 
+std::string_view describe(const ElementType& type);
 /// Such as "all_reduce (sum of 1024 float32)".
 std::string describe(const Signature& call);
 

@@ -144,8 +144,10 @@ ElementType Loan::stated_type() const {
   ElementType stated;
   for (const View& view : views_) {
     const ElementType type = stated_type_of(*view);
-    if (!type.goes_with(stated)) throw Error(ErrorCode::invalid_argument, "the buffers' element types differ");
-    if (!type.name().empty()) stated = type;
+    if (type == ElementType()) continue;
+    if (stated != ElementType() && stated != type)
+      throw Error(ErrorCode::invalid_argument, "the buffers' element types differ");
+    stated = type;
   }
   return stated;
 }

@@ -31,7 +31,7 @@ class Loan {
   void check_reducible_as(DataType type, Reduction reduction) const;
   /// The number of elements in the buffer that was borrowed last.
   size_t elements_of_last() const;
-  /// The element type to state in a call that only moves bytes. Plain bytes state none, and match any type.
+  /// The element type to state in a call that only moves bytes. It is plain bytes only if all buffers are.
   ElementType stated_type() const;
   /// Ends the loan at once.
   void give_back();

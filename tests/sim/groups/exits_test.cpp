@@ -157,7 +157,7 @@ std::map<int, int> crossings_to_pass(const std::vector<Address>& members, int ab
   std::vector<ClosingBarrier> barriers;
   barriers.reserve(members.size());
   for (int rank = 0; rank < std::ssize(members); ++rank)
-    barriers.emplace_back(patterns.emplace_back(BarrierPattern::for_calls({rank, members})), rank, Signature());
+    barriers.emplace_back(patterns.emplace_back(BarrierPattern::for_calls({rank, members})));
   std::map<int, int> passed;
   for (int crossings = 0;; ++crossings) {
     std::vector<std::pair<int, int>> tokens;

@@ -56,7 +56,7 @@ TEST(Rates, LeaveOutTheTimeInWhichChunksOnlyTravel) {
 TEST(Rates, OfABarrierThatWasExcusedFromATokenAreNotAgreed) {
   const BarrierPattern pattern = BarrierPattern::for_join(0, 2);
   for (const bool has_heard : {false, true}) {
-    ClosingBarrier barrier(pattern, 0, {});
+    ClosingBarrier barrier(pattern);
     barrier.state_rate(5);
     if (has_heard) barrier.take(1, {.megabits = 7});
     barrier.excuse_all();

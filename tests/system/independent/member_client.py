@@ -25,6 +25,7 @@ else:
 
 NAMES = ["all_reduce"] * 3 + ["reduce", "broadcast", "all_gather", "gather", "scatter", "reduce_scatter", "all_to_all"]
 NAMES += ["barrier"]
+MOVES = {"broadcast", "all_gather", "gather", "scatter", "all_to_all"}
 
 plan: dict[str, Any] = json.loads(sys.argv[1])
 folder, process, anchor = Path(plan["folder"]), plan["process"], plan["anchor"]
@@ -65,6 +66,8 @@ class Call:
         }[name]
         self.facts = {"name": name, "index": index, "root": root, "elements": len(self.pattern), **place(group)}
         self.error: str | None = None
+        if name in MOVES and "TAKETURNS_LIBRARY" not in os.environ:  # C states no type.
+            arguments = [each.data.cast("c") if isinstance(each, np.ndarray) else each for each in arguments]
         self.operation = method(*arguments, wait=False)
 
     def wait(self) -> bool:

@@ -42,15 +42,15 @@ def test_a_type_that_numpy_lacks_can_be_named(groups):
     assert all((array == three).all() for array in arrays)
 
 
-@pytest.mark.parametrize("other", [np.float64, np.complex64])
-def test_a_broadcast_between_unlike_types_is_refused_but_bytes_go_with_any(groups, other):
+@pytest.mark.parametrize("other", [np.float64, np.complex64, bytes])
+def test_a_broadcast_between_unlike_types_is_refused(groups, other):
     buffers = [np.ones(2, np.int64), bytearray(16), np.zeros(2, np.int64)]
-    on_all(groups, lambda group: group.broadcast(buffers[group.rank], 0))
+    on_all(groups, lambda group: group.broadcast(memoryview(buffers[group.rank]).cast("c"), 0))
     assert buffers[1] == buffers[0].tobytes() == buffers[2].tobytes()
-    buffers[1] = np.zeros(2, other)
+    buffers[1] = bytearray(16) if other is bytes else np.zeros(2, other)
     with pytest.raises(taketurns.IncompatibleError, match="has int64"):
         on_all(groups, lambda group: group.broadcast(buffers[group.rank], 0))
-    assert not buffers[1].any()
+    assert not any(buffers[1])
 
 
 @pytest.mark.parametrize("variable", ["", "east", "west"])

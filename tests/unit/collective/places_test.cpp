@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "collective/local_job.h"
+#include "support/known_fault.h"
 #include "support/throws_error.h"
 #include "taketurns/endpoint.h"
 
@@ -40,6 +41,99 @@ class NamedGroups : public testing::Test {
   std::vector<Numbers> data{{1}, {1}};
   std::array<LocalJob, 2> jobs{LocalJob(FlowTransport::udp, 2), LocalJob(FlowTransport::shared_memory, 2)};
 };
+
+// The callback hands its sum to another thread. Only on rank 0 does its caller's sum come before that.
+TEST_F(NamedGroups, ACollectiveThatACallbackHandsOnNeverMeetsAnother) {
+  std::vector<Numbers> handed{{10}, {10}};
+  const auto sum = [&](int rank, Numbers& numbers) { return group(rank).all_reduce(bytes(numbers), DataType::int32); };
+  const auto hand_on = [&](int rank) { std::async(std::launch::async, [&] { sum(rank, handed[rank]); }).get(); };
+  const Operation late = group(0).barrier();
+  late.on_done([&] { hand_on(0); });
+  const Operation overtaking = sum(0, data[0]);
+  const Operation early = group(1).barrier();
+  early.wait();
+  early.on_done([&] { hand_on(1); });
+  for (const Operation& each : {overtaking, sum(1, data[1])})
+    EXPECT_THAT([&] { each.wait(); }, throws_error(ErrorCode::incompatible, "on another thread"));
+  late.wait_for(kForever);
+  EXPECT_EQ(data, std::vector<Numbers>(2, {1}));
+  EXPECT_EQ(handed, std::vector<Numbers>(2, {10}));
+}
+
+TEST_F(NamedGroups, RanksMayDifferInTheirThreadsIfCallbacksKeepTheirCalls) {
+  std::vector<Group> groups;
+  for (const int rank : {0, 1}) {
+    GroupOptions options = group(rank).options();
+    options.name = "keeping";
+    options.callbacks_keep_their_calls = true;
+    groups.emplace_back(group(rank).endpoint(), options);
+  }
+  groups[0].barrier().on_done([] {});
+  const Operation held = groups[0].barrier();
+  groups[1].barrier();
+  std::async(std::launch::async, [&] { groups[1].barrier(); }).get();
+  EXPECT_NO_THROW(held.wait());
+}
+
+// Rank 0 sends or receives once after attaching a callback, and then once in a callback that this attaches.
+TEST_F(NamedGroups, ACallbacksMessageThatItsCallerHasOvertakenFailsTheGroup) {
+  for (const int index : {0, 1}) {
+    Group& own = group(0, index);
+    std::optional<Operation> late;
+    const auto pass = [&](int source) { return index == 0 ? own.send({}, 1, 7) : own.receive({}, source, 7); };
+    own.barrier().on_done([&] { own.barrier().on_done([&] { late = pass(1); }); });
+    pass(Group::kAnySource);
+    const Operation last = own.barrier();
+    group(1, index).barrier().on_done([&] { group(1, index).barrier(); });
+    EXPECT_THAT([&] { last.wait(); }, throws_error(ErrorCode::invalid_argument, "with tag 7 was overtaken"));
+    EXPECT_THAT([&] { late.value().wait(); }, throws_error(ErrorCode::invalid_argument, "was overtaken"));
+  }
+}
+
+// Until rank 0's callback runs, this looks like a right program in which that sends nothing. Its caller's send cannot
+// wait for it, since the callback's own operation may need that send.
+TEST_F(NamedGroups, ACallersMessageNeverTakesThePlaceOfItsCallbacks) {
+  Numbers first{1};
+  Numbers second{2};
+  Numbers received{0};
+  const Operation trigger = group(0).receive({}, 1, 1);
+  trigger.on_done({group(0)}, [&] { group(0).send(bytes(first), 1); });
+  group(0).send(bytes(second), 1);
+  const Operation receive = group(1).receive(bytes(received), 0);
+  receive.wait_for(kForever);
+  expect_known_fault(!receive.error() && received == second, "the later message was received first");
+  group(1).send({}, 0, 1);
+  trigger.wait_for(kForever);
+  for (const int rank : {0, 1}) group(rank).barrier().wait_for(kForever);
+}
+
+TEST_F(NamedGroups, ACallbackMayUseATagBeforeOrAfterItsCaller) {
+  std::vector<Operation> sends{group(0).send({}, 1)};
+  const Operation barrier = group(0).barrier();
+  barrier.on_done([&] { sends.push_back(group(0).send({}, 1)); });
+  group(0).send({}, 1, 1);
+  group(1).barrier();
+  barrier.wait();
+  group(0).set_label("step");
+  sends.push_back(group(0).send({}, 1));
+  for (const bool has_label : {false, false, true}) {
+    const Operation receive = group(1).receive({}, 0);
+    receive.wait();
+    EXPECT_EQ(receive.has_label(), has_label);
+  }
+  for (const Operation& send : sends) send.wait();
+}
+
+TEST_F(NamedGroups, AGroupThatACallbackOpensNeedsAName) {
+  meet();
+  const Operation barrier = group(0).barrier();
+  barrier.notify([&] {
+    EXPECT_THAT([&] { Group(group(0).endpoint(), {.members = group(0).options().members}); },
+                throws_error(ErrorCode::invalid_argument, "needs a name of its own"));
+  });
+  group(1).barrier().wait();
+  barrier.wait();
+}
 
 TEST_F(NamedGroups, AMessagesCallbackHasNoPlaceByDefault) {
   after_a_message([&](const Operation& message, int rank) {
