@@ -20,8 +20,6 @@ class BulkRun {
   bool has_result() const { return unfinished_ == unfinished_sends_; }
   /// Whether no buffer is in use any more, too.
   bool is_done() const { return unfinished_ == 0; }
-  /// Whether some of what peers send, but not all, has reached the caller's memory.
-  bool has_part_of_result() const { return has_written_ && !has_result(); }
 
  private:
   friend class BulkRunner;
@@ -71,8 +69,7 @@ class BulkRun {
   bool may_send_ = false;         // To other hosts.
   size_t unverified_ = SIZE_MAX;  // The call's peers, when its links were last reviewed.
   bool may_write_ = false;        // What peers send, to the caller's memory.
-  bool has_written_ = false;
-  bool is_patient_ = false;  // Nothing but the call's end needs the acknowledgements of its chunks.
+  bool is_patient_ = false;       // Nothing but the call's end needs the acknowledgements of its chunks.
   bool bypasses_cache_ = false;
 };
 

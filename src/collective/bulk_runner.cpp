@@ -109,7 +109,6 @@ void BulkRunner::finish(Item item) {
   item.progress().is_done = true;
   --run.unfinished_;
   run.unfinished_sends_ -= step.kind == Kind::send ? 1 : 0;
-  run.has_written_ |= !step.to.empty() && (step.kind == Kind::receive || !step.needs.empty());
   has_news_ |= step.kind == Kind::send ? run.is_done() : run.has_result();
   if (run.staging_ != nullptr) {
     for (const Piece& piece : step.to) run.staging_->store({piece.memory, piece.size});
@@ -239,13 +238,6 @@ void BulkRunner::start_tasks(std::deque<Item>& ready, size_t limit) {
     handle =
         dealer_ != nullptr ? dealer_->start_task(step.size, run, done) : environment_.transport.start_task(run, done);
   }
-}
-
-bool BulkRunner::relocate_buffers(const Relocation& relocation) {
-  const bool has_moved_bytes = channels_.relocate_buffers(relocation);
-  const auto earliest = std::ranges::find(runs_, false, &BulkRun::has_result);
-  if (has_moved_bytes && earliest != runs_.end()) (*earliest)->has_written_ = true;
-  return has_moved_bytes;
 }
 
 void BulkRunner::stop() {

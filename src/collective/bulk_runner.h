@@ -43,9 +43,6 @@ class BulkRunner {
   /// Whether a run has come to hold its result, or to be done, since this was last asked.
   bool take_news() { return std::exchange(has_news_, false); }
   bool is_idle() const { return runs_.empty(); }
-  bool has_tasks() const { return !tasks_.empty(); }
-  /// As Channels::relocate_buffers().
-  bool relocate_buffers(const Relocation& relocation);
 
   /// Stops for good. No buffer is touched after this.
   void stop();

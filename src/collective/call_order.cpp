@@ -56,12 +56,6 @@ void CallOrder::stop() {
   submit_ready();
 }
 
-void CallOrder::relocate(const Relocation& relocation) {
-  for (Entry& entry : entries_) {
-    if (entry.call) entry.call->plan.relocate(relocation);
-  }
-}
-
 const Completion* CallOrder::first_held() const { return held_.empty() ? nullptr : held_.begin()->second; }
 
 CallOrder::Entries::iterator CallOrder::find(Id id) {

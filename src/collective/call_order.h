@@ -46,8 +46,6 @@ class CallOrder {
   /// Submits all the calls that are held, and holds no more.
   void stop();
 
-  void relocate(const Relocation& relocation);
-
   /// Whether no place is kept, and so no call is held.
   bool is_empty() const { return entries_.empty(); }
   /// The call that has been held for longest, if there is one.

@@ -110,12 +110,6 @@ bool Communicator::withdraw(uint64_t id) {
   return is_withdrawn;
 }
 
-bool Communicator::relocate(const Relocation& relocation) {
-  if (!is_held_up() || !scheduler_.relocate(relocation)) return false;
-  order_.relocate(relocation);
-  return true;
-}
-
 void Communicator::on_loaded() {
   if (stopped_) return;
   point_to_point_.on_loaded();

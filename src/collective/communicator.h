@@ -41,9 +41,6 @@ class Communicator {
   /// Forgets a receive that has matched no message, without finishing it. Returns whether there was one.
   bool withdraw(uint64_t id);
   bool redirect(uint64_t id, Output data) { return point_to_point_.redirect(id, data); }
-  /// These two are Operation's.
-  bool is_held_up() { return scheduler_.is_empty() ? !order_.is_empty() : scheduler_.is_held_up(); }
-  bool relocate(const Relocation& relocation);
   /// See Operation::resume().
   void on_loaded();
   void set_timeout(Duration timeout) { membership_.set_timeout(timeout); }

@@ -101,7 +101,6 @@ void Scheduler::on_bulk_change(size_t size_class) {
     BulkRunner& runner = *runners_[size_class];
     const bool has_news = runner.take_news();
     if (runner.is_idle() && !has_news) return;
-    last_bulk_change_ = transport_.awake();
     environment_.local_events += layout_->topology().host_count() == 1 && runner.width() == 1 ? 1 : 0;
     runner.advance();
     if (runner.take_news() || has_news) advance();
@@ -339,46 +338,6 @@ std::vector<uint64_t> Scheduler::closing_ids() const {
     ids.push_back(collective.completion.id);
   }
   return ids;
-}
-
-// A sum writes only final results, so one that has begun to has had every rank's call. Other collectives take the
-// blocks of early ranks. They count as held up only if a rank has said that it is late since the last of those came.
-bool Scheduler::is_held_up() {
-  if (active_.empty()) return false;
-  const Collective& oldest = active_.front();
-  bool has_part = false;
-  if (std::ranges::any_of(runners_, &BulkRunner::has_tasks)) return false;
-  for (const Collective& collective : active_) {
-    if (std::ranges::none_of(collective.runs, [](const auto& run) { return run && run->has_part_of_result(); }))
-      continue;
-    if (collective.plan.kernel != nullptr) return false;
-    has_part = true;
-  }
-  if (!has_part && !oldest.eager.is_verified()) return true;
-  membership_.inquire(oldest.sequence);
-  Inquiry& answers = membership_.inquiry();
-  if (has_part) return !answers.late_ranks(oldest.sequence, last_bulk_change_).empty();
-  return !answers.late_ranks(oldest.sequence).empty() || !answers.silent_ranks().empty();
-}
-
-// Other threads may fill posted buffers during the copy. Those then go back to their old places.
-bool Scheduler::relocate(const Relocation& relocation) {
-  relocation.copy();
-  bool is_arriving = false;
-  for (const auto& runner : runners_) is_arriving |= runner->relocate_buffers(relocation);
-  if (is_arriving) {
-    for (const auto& runner : runners_) runner->relocate_buffers(relocation.reversed());
-    last_bulk_change_ = transport_.awake();
-    return false;
-  }
-  for (const auto& runner : runners_) runner->channels().relocate_messages(relocation);
-  for (Collectives* collectives : {&active_, &queued_}) {
-    for (Collective& collective : *collectives) {
-      collective.plan.relocate(relocation);
-      collective.cached_footprint.reset();
-    }
-  }
-  return true;
 }
 
 void Scheduler::release_stalled_peers() {

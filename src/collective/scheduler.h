@@ -43,12 +43,6 @@ class Scheduler {
   std::vector<uint64_t> closing_ids() const;
   bool is_empty() const { return active_.empty() && queued_.empty(); }
 
-  /// See Operation::is_held_up(). There must be a collective.
-  bool is_held_up();
-  /// Call it only straight after that has returned true. It copies the memory, and returns false, having changed
-  /// nothing else, if a result turns out to be arriving after all.
-  bool relocate(const Relocation& relocation);
-
   /// Call it when the membership may allow the join, or a staging has loaded more.
   void resume();
 
@@ -145,7 +139,6 @@ class Scheduler {
   std::optional<Time> oldest_since_;  // When the first active collective became the first.
   WaitReporter oldest_reporter_;
   Time next_reminder_;
-  Time last_bulk_change_ = Time::min();
   std::optional<Departure> earliest_departure_;
   uint64_t finished_elsewhere_ = 0;  // Every rank holds the results of so many collectives.
   std::vector<int> dead_;

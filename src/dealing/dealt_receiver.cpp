@@ -83,41 +83,14 @@ void DealtReceiver::post(std::span<std::byte> buffer) {
 }
 
 void DealtReceiver::post_to_stripe(std::span<std::byte> buffer) {
-  Stripe& stripe = *uncommitted_.emplace_back(&stripes_[rotation_.stripe_for(buffer.size(), stripes_.size())]);
-  stripe.end.post([number = stripe.posted++, buffer](auto& there, Transport&) { there.value.post(number, buffer); });
-}
-
-void DealtReceiver::End::post(uint64_t number, std::span<std::byte> buffer) {
-  if (stream->state() == StreamState::failed || number < posted) return;
-  stream->post(buffer);
-  ++posted;
-  on_change();
-}
-
-// A buffer may still be on its way to its stripe, or may hold a message that the stripe has taken already.
-bool DealtReceiver::relocate(const Relocation& relocation) {
-  bool has_moved_bytes = relocate_stream(first_.get(), relocation);
-  for (Stripe& stripe : stripes_) {
-    if (!is_dealing()) break;
-    std::vector<std::span<std::byte>> own;
-    for (size_t index = 0; index < buffers_.size(); ++index) {
-      if (uncommitted_[received_ - committed_ + index] == &stripe) own.push_back(buffers_[index]);
-    }
-    stripe.end.call([&](End& end) {
-      has_moved_bytes |= relocate_stream(end.stream.get(), relocation);
-      const uint64_t taken = end.arrived;
-      for (uint64_t number = stripe.posted - own.size(); const std::span<std::byte> old : own) {
-        const std::span<std::byte> buffer = relocation(old);
-        if (number < taken && buffer.data() != old.data()) {
-          std::ranges::copy(old, buffer.begin());
-          has_moved_bytes = true;
-        }
-        end.post(number++, buffer);
-      }
-    });
-  }
-  for (std::span<std::byte>& buffer : buffers_) buffer = relocation(buffer);
-  return has_moved_bytes;
+  uncommitted_.push_back(&stripes_[rotation_.stripe_for(buffer.size(), stripes_.size())]);
+  uncommitted_.back()->end.post([buffer](auto& there, Transport&) {
+    End& end = there.value;
+    if (end.stream->state() == StreamState::failed) return;
+    end.stream->post(buffer);
+    ++end.posted;
+    end.on_change();
+  });
 }
 
 bool DealtReceiver::has_message() const {

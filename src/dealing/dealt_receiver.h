@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "base/relocation.h"
 #include "dealing/agreement.h"
 #include "dealing/dealer.h"
 #include "dealing/on_shard.h"
@@ -11,7 +10,7 @@
 namespace taketurns {
 
 /// The receiving end of a dealt stream; see Dealer. Its cursors count only messages once it deals.
-class DealtReceiver final : public ReceiveStream, public Relocatable {
+class DealtReceiver final : public ReceiveStream {
  public:
   DealtReceiver(Dealer& dealer, std::function<std::optional<Address>()> sender, std::string name,
                 ReceiverOptions options);
@@ -23,7 +22,6 @@ class DealtReceiver final : public ReceiveStream, public Relocatable {
   void abort(std::string_view reason) override;
   void post(std::span<std::byte> buffer) override;
   void withdraw() override { throw Error(ErrorCode::invalid_argument, "a dealt stream keeps its buffers"); }
-  bool relocate(const Relocation& relocation) override;
   bool has_message() const override;
   std::optional<Message> receive() override;
   void commit(const Cursor& end) override;
@@ -34,8 +32,6 @@ class DealtReceiver final : public ReceiveStream, public Relocatable {
     /// Takes the messages that have arrived in posted buffers, and returns whether the home must be told anything.
     bool follow();
     void commit(uint64_t messages);
-    /// Does nothing if the stripe has had the buffer with this number already.
-    void post(uint64_t number, std::span<std::byte> buffer);
 
     std::unique_ptr<ReceiveStream> stream;
     std::function<void()> on_change;
@@ -51,7 +47,6 @@ class DealtReceiver final : public ReceiveStream, public Relocatable {
     OnShard<End> end;
     StripeStatus status;
     std::deque<size_t> arrived;  // The sizes of the messages that wait to be received.
-    uint64_t posted = 0;
     uint64_t committed = 0;
     bool may_owe_commit = false;  // The shard has been posted one since the home last waited for it.
   };

@@ -76,30 +76,12 @@ void DealtSender::send(Payload message) {
   Stripe& stripe = stripes_[rotation_.stripe_for(message.bytes.size(), stripes_.size())];
   unacknowledged_.push_back({&stripe, stripe.sent++, {message.bytes, std::move(message.owner)}});
   ++dealt_;
-  stripe.end.post([number = stripe.sent - 1, bytes = message.bytes, split = split_](auto& there, Transport&) {
-    there.value.send(number, bytes, split);
+  stripe.end.post([bytes = message.bytes, split = split_](auto& there, Transport&) {
+    SendStream& stream = *there.value.stream;
+    if (stream.state() == StreamState::failed) return;
+    stream.set_split(split);
+    stream.send({bytes});
   });
-}
-
-void DealtSender::End::send(uint64_t number, std::span<const std::byte> bytes, FlowSplit split) const {
-  if (stream->state() == StreamState::failed || number < stream->queued().messages) return;
-  stream->set_split(split);
-  stream->send({bytes});
-}
-
-// Messages that are still on their way to a stripe have their old places, so they are handed over ahead of those.
-bool DealtSender::relocate(const Relocation& relocation) {
-  relocate_stream(first_.get(), relocation);
-  for (Unacknowledged& each : unacknowledged_) each.message.bytes = relocation(each.message.bytes);
-  for (Stripe& stripe : stripes_) {
-    stripe.end.call([&](End& end) {
-      relocate_stream(end.stream.get(), relocation);
-      for (const Unacknowledged& each : unacknowledged_) {
-        if (each.stripe == &stripe) end.send(each.number, each.message.bytes, split_);
-      }
-    });
-  }
-  return false;
 }
 
 void DealtSender::on_first_change() {

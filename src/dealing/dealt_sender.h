@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "base/relocation.h"
 #include "base/stream_plumbing.h"
 #include "dealing/agreement.h"
 #include "dealing/dealer.h"
@@ -12,7 +11,7 @@
 namespace taketurns {
 
 /// The sending end of a dealt stream; see Dealer. Its cursors count only messages once it deals.
-class DealtSender final : public SendStream, public Relocatable {
+class DealtSender final : public SendStream {
  public:
   DealtSender(Dealer& dealer, const Address& peer, std::string name, SenderOptions options);
 
@@ -22,7 +21,6 @@ class DealtSender final : public SendStream, public Relocatable {
   void abort(std::string_view reason) override;
   void send(Payload message) override;
   void set_split(FlowSplit split) override;
-  bool relocate(const Relocation& relocation) override;
   Cursor queued() const override { return is_dealing() ? Cursor{*first_dealt_ + dealt_} : translate(first_->queued()); }
   std::optional<Cursor> seek_request() const override { return std::nullopt; }
   void seek(const Cursor& place) override { first_->seek(place); }
@@ -34,9 +32,6 @@ class DealtSender final : public SendStream, public Relocatable {
     uint64_t acknowledged = 0;
   };
   struct End {
-    /// Does nothing if the stripe has the message with this number already.
-    void send(uint64_t number, std::span<const std::byte> bytes, FlowSplit split) const;
-
     std::unique_ptr<SendStream> stream;
     Report reported;
     std::unique_ptr<DeadlineTimer> report_later;

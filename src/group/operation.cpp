@@ -184,30 +184,19 @@ bool Operation::withdraw() const {
   return endpoint && state_->kind_ == State::Kind::receive && endpoint->withdraw(state_, *state_->group_);
 }
 
-bool Operation::State::ask_group(Kind kind, const std::function<bool(collective::Communicator&)>& question) const {
-  const auto endpoint = group_->endpoint.lock();
-  if (!endpoint || kind_ != kind || has_ended()) return false;
-  bool answer = false;
+bool Operation::redirect(Output data) const {
+  const collective::GroupState& group = *state_->group_;
+  const auto endpoint = group.endpoint.lock();
+  if (!endpoint || state_->kind_ != State::Kind::receive || state_->has_ended()) return false;
+  bool is_redirected = false;
   try {
-    endpoint->call([&](Transport&) { answer = has_begun && group_->communicator && question(*group_->communicator); });
+    endpoint->call([&](Transport&) {
+      is_redirected = state_->has_begun && group.communicator && group.communicator->redirect(state_->id(), data);
+    });
   } catch (const Error&) {
     if (!endpoint->failure()) throw;  // Otherwise the operation ends with that.
   }
-  return answer;
-}
-
-bool Operation::redirect(Output data) const {
-  return state_->ask_group(State::Kind::receive, [&](auto& group) { return group.redirect(state_->id(), data); });
-}
-
-bool Operation::is_held_up() const {
-  return state_->ask_group(State::Kind::collective, &collective::Communicator::is_held_up);
-}
-
-bool Operation::relocate(std::span<const Move> moves) const {
-  Relocation relocation;
-  for (const auto& [from, to] : moves) relocation.add(from, to);
-  return state_->ask_group(State::Kind::collective, [&](auto& group) { return group.relocate(relocation); });
+  return is_redirected;
 }
 
 void Operation::resume() const {

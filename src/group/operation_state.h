@@ -55,8 +55,6 @@ class Operation::State : public std::enable_shared_from_this<State> {
   bool wait_for(Duration limit, Counted counted);
   void block(Duration limit, Counted counted);
   bool poll(Counted counted);
-  /// False unless the operation is of this kind, and its group has been given it and has not ended it.
-  bool ask_group(Kind kind, const std::function<bool(collective::Communicator&)>& question) const;
   void list_on(Deliveries& deliveries) noexcept;
   /// A send or receive that lacks its peer ends alone, and fails the group once the application waits for it.
   void spread_failure() const;

@@ -258,22 +258,6 @@ void Channels::hurry(int peer) {
   if (ReceiveStream* stream = if_working(links_[peer].receiver)) StreamPlumbing::of(*stream).hurry_commits();
 }
 
-void Channels::relocate_messages(const Relocation& relocation) {
-  for (auto& [peer, link] : links_) {
-    for (Payload& message : link.unanswered) message.bytes = relocation(message.bytes);
-    relocate_stream(link.sender.get(), relocation);
-  }
-}
-
-bool Channels::relocate_buffers(const Relocation& relocation) {
-  bool has_moved_bytes = false;
-  for (auto& [peer, link] : links_) {
-    for (std::span<std::byte>& buffer : link.posted) buffer = relocation(buffer);
-    has_moved_bytes |= relocate_stream(link.receiver.get(), relocation);
-  }
-  return has_moved_bytes;
-}
-
 uint64_t Channels::messages_sent(int peer) const {
   const auto link = links_.find(peer);
   return link != links_.end() ? link->second.sent : 0;

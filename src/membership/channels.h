@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "base/relocation.h"
 #include "dealing/dealer.h"
 #include "membership/roster.h"
 #include "peers/deadline_timer.h"
@@ -55,9 +54,6 @@ class Channels {
   void commit(int peer, bool is_awaited = false);
   /// Sends at once whatever acknowledgement is still waiting.
   void hurry(int peer);
-  /// These two are Relocatable::relocate(), for all the streams.
-  void relocate_messages(const Relocation& relocation);
-  bool relocate_buffers(const Relocation& relocation);
   /// Call it more than once a second while a message is overdue, in case a firewall has forgotten the idle peer.
   void remind(int peer);
 

@@ -31,11 +31,10 @@ std::vector<int> Inquiry::silent_ranks() {
   return answers(Kind::silent, 0);
 }
 
-std::vector<int> Inquiry::answers(Kind kind, uint64_t number, Time after) const {
+std::vector<int> Inquiry::answers(Kind kind, uint64_t number) const {
   std::vector<int> ranks;
   for (const auto& [about, seen] : recent_.all()) {
-    const bool is_recent =
-        seen.time > after && roster_.transport.awake() - seen.time <= kMaxTime + 2 * RecentNotices::kMinInterval;
+    const bool is_recent = roster_.transport.awake() - seen.time <= kMaxTime + 2 * RecentNotices::kMinInterval;
     const int rank = std::get<1>(about);
     if (is_recent && about == RecentNotices::Key{static_cast<uint16_t>(kind), rank, number}) ranks.push_back(rank);
   }

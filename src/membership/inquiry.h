@@ -26,13 +26,11 @@ class Inquiry {
   /// The ranks that have lately been reported as silent.
   std::vector<int> silent_ranks();
   /// Those that have lately said that they have yet to make the collective call with this number.
-  std::vector<int> late_ranks(uint64_t sequence, Time after = Time::min()) const {
-    return answers(Notice::Kind::late, sequence, after);
-  }
+  std::vector<int> late_ranks(uint64_t sequence) const { return answers(Notice::Kind::late, sequence); }
 
  private:
   void report_silence();
-  std::vector<int> answers(Notice::Kind kind, uint64_t number, Time after = Time::min()) const;
+  std::vector<int> answers(Notice::Kind kind, uint64_t number) const;
 
   const Roster& roster_;
   const Meeting& meeting_;

@@ -83,7 +83,6 @@ class Membership : public Attendance {
 
   /// Starts an Inquiry about the collective call with this number.
   void inquire(uint64_t sequence) { inquiry_.on_notice({Notice::Kind::inquiry, 0, 0, sequence}); }
-  Inquiry& inquiry() { return inquiry_; }
   /// Its answers, such as "rank 3 is not answering". With `names_absences`, the ranks that have gone follow.
   std::string findings(uint64_t sequence, bool names_absences = false);
   /// How long before a deadline to inquire.

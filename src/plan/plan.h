@@ -7,7 +7,6 @@
 #include <memory>
 #include <vector>
 
-#include "base/relocation.h"
 #include "plan/bulk_plan.h"
 #include "plan/signature.h"
 
@@ -105,22 +104,6 @@ struct Plan {
   void store_eager_results(Staging& staging) const {
     for (const Step& step : eager) {
       if (step.to != nullptr) staging.store({step.to, step.size});
-    }
-  }
-
-  void relocate(const Relocation& relocation) {
-    for (Input& input : inputs) input = relocation(input);
-    for (Output& output : outputs) output = relocation(output);
-    for (Step& step : eager) {
-      step.from = relocation(step.from);
-      step.to = relocation(step.to);
-      step.left = relocation(step.left);
-    }
-    for (BulkPlan& part : bulk) {
-      for (BulkStep& step : part.steps) {
-        for (Piece& piece : step.from) piece.memory = relocation(piece.memory);
-        for (Piece& piece : step.to) piece.memory = relocation(piece.memory);
-      }
     }
   }
 

@@ -2,7 +2,6 @@
 
 #include <cstring>
 
-#include "base/relocation.h"
 #include "promises/seeds.h"
 #include "sharded_nodes.h"
 
@@ -39,22 +38,6 @@ class Passage {
   bool carry(size_t messages) {
     queue(messages);
     return network.run_until([this] { return sender->acknowledged().messages == sizes_.size(); }, 60s);
-  }
-  /// Moves the messages and the posted buffers to new memory, and spoils the old.
-  void relocate() {
-    const auto move = [](Stream* stream, std::deque<Buffer>& buffers) {
-      std::deque<Buffer> next = buffers;
-      Relocation relocation;
-      for (size_t index = 0; index < next.size(); ++index) {
-        if (dynamic_cast<ReceiveStream*>(stream) != nullptr) std::ranges::fill(next[index], std::byte{});
-        relocation.add(buffers[index], next[index].data());
-      }
-      relocate_stream(stream, relocation);
-      buffers.swap(next);
-      for (Buffer& old : next) std::ranges::fill(old, std::byte{2});
-    };
-    from.host().run([&] { move(sender.get(), messages_); });
-    to.host().run([&] { move(receiver.get(), buffers_); });
   }
   bool is_dealt() const { return to.dealer->width() > 1; }
 
@@ -121,19 +104,6 @@ TEST(Dealing, DeliversInOrderBetweenAnyCountsOfShardsDespiteLoss) {
     passage.network.run_for(2s);
     ASSERT_TRUE(passage.carry(100));
     EXPECT_EQ(passage.is_dealt(), senders > 1 && receivers > 1);
-  }
-}
-
-TEST(Dealing, FollowsItsBuffersToOtherMemory) {
-  for (const uint64_t seed : seeds(6)) {
-    SCOPED_TRACE(seed);
-    Passage passage(3, 3, seed);
-    passage.from.post_delay = passage.to.post_delay = seed % 2 == 0 ? 3ms : 20us;
-    passage.network.filter = [random = Random(seed)](const sim::Datagram&) mutable { return random.next() % 100 > 0; };
-    passage.queue(200);
-    ASSERT_TRUE(passage.network.run_until(
-        [&] { return passage.relocate(), passage.sender->acknowledged().messages == 200; }, 60s));
-    EXPECT_TRUE(passage.is_dealt());
   }
 }
 
