@@ -296,7 +296,7 @@ class EverySuccession : public testing::TestWithParam<std::tuple<Role, bool, boo
 };
 
 // The delays and their sums lie on both sides of an attachment, the lease and a successor's wait.
-TEST_P(EverySuccession, OfTwoOpenings) { search(2, kAllFolders, {20ms, 450ms, 2900ms, 3700ms}); }
+TEST_P(EverySuccession, OfTwoOpenings) { search(2, kAllFolders, {20ms, 450ms, 2900ms, 3100ms, 3700ms}); }
 
 // The numbers from a shared folder are judged as a launcher's are, so only the short histories have every way.
 class EverySuccessionOfThree : public EverySuccession {};
@@ -304,7 +304,7 @@ class EverySuccessionOfThree : public EverySuccession {};
 TEST_P(EverySuccessionOfThree, SlowOpenings) { search(3, kAllFolders, {3700ms}); }
 
 TEST_P(EverySuccessionOfThree, QuickOpenings) {
-  search(3, {Folder::same, Folder::clone, Folder::backup, Folder::empty}, {450ms, 3700ms});
+  search(3, {Folder::same, Folder::clone, Folder::copy, Folder::backup, Folder::empty}, {450ms, 3700ms});
 }
 
 std::string name_of(const testing::TestParamInfo<EverySuccession::ParamType>& info) {

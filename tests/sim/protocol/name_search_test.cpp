@@ -157,7 +157,7 @@ class ReplacedPairByName : NamedPeer {
     bed.run_for(random.chance(0.5) ? random.up_to(3s) : Duration{});
     b.host.resume();
     EXPECT_TRUE(sender.status().error || time_to_deliver(sender, sink, 25s) == kForever);
-    EXPECT_THAT(ErrorCode::fenced, testing::AnyOf(failure_of(sender), failure_of(*sink.stream)));
+    EXPECT_EQ(failure_of(sender), ErrorCode::fenced);
   }
 };
 

@@ -54,7 +54,10 @@ class Machine {
   }
 
   SendStream& open_sender(const Machine& peer, const StreamOptions& options = {}, const std::string& name = "s") {
-    return *holdings_->senders.emplace_back(transport->open_sender(peer.host.address(), name, with_version(options)));
+    return open_sender(peer.host.address(), options, name);
+  }
+  SendStream& open_sender(const Peer& peer, const StreamOptions& options, const std::string& name = "s") {
+    return *holdings_->senders.emplace_back(transport->open_sender(peer, name, with_version(options)));
   }
   SenderOptions with_version(const StreamOptions& common) const {
     SenderOptions options{common};
