@@ -1,5 +1,7 @@
 # Fencing by attempts
 
+[One lease](one-lease.md) has since replaced how the shared folder is read, and brought the lookup after an absence back.
+
 ## The problem
 
 A process is frozen or cut off, and a successor takes over. Release 0.5 decided which of the two was the later [by their ages](fencing-by-ages.md), and by how long each had been frozen while nobody watched.

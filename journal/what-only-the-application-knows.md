@@ -5,6 +5,8 @@ learn the two facts by itself, but it can refuse to go on without them.
 
 ## A source that has changed before the cursor
 
+The counting of digests that is chosen here has since [given way to a call of the sender](bugs/watched-digests-were-credited-wrongly.md).
+
 A sender that resumes at `queued()` gives the library only the later bytes. With a changed source, the receiver got the start of one version and the rest of another, and both ends
 finished (`durable/changed-source-continues-the-delivered-bytes`). So did a sender that answered a seek with the request's own cursor.
 

@@ -19,11 +19,12 @@ void Outbox::check_source_before(const Cursor& place) {
 }
 
 // A seek takes over the receiver's digest, so a record must be of those very bytes. Another worker's stream may have
-// the same version, so a receiver that is ahead must also have this end's saved bytes.
+// the same version, so a receiver that is ahead must also have a name, or this end's saved bytes.
 bool Outbox::vouches_for_seek(const Cursor& place) const {
   const Cursor own = ledger().history().last_within_bytes(place.bytes).value_or(Cursor{});
   if (is_own_version(ledger().source_version) && own.bytes == place.bytes && own.digest == place.digest) return true;
-  const bool is_linked = receiver_has_saved_bytes_ || place.bytes < ledger().bytes_ever_saved();
+  const bool is_linked =
+      fence_.receiver_name() != 0 || receiver_has_saved_bytes_ || place.bytes < ledger().bytes_ever_saved();
   return place == answer_.held && is_own_version(answer_.source_version) && is_linked;
 }
 

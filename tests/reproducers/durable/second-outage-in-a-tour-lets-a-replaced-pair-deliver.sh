@@ -1,10 +1,10 @@
 #!/bin/bash
 # B1, S15. A name lists a receiver, a spare host and an idle standby. The job is frozen for 4 s, runs for 0.8 s, and is
-# frozen again. Only now is it replaced, by a new sender and a receiver on the spare host. The old pair wakes. Its sender
-# goes on with the tour of the first freeze, which had found the spare host silent, so the pair delivers and acknowledges a
-# second step 2 beside its running successors. CONTROL=1 runs for 3 s between the freezes.
+# frozen again. Only now is it replaced, by a new sender and a receiver on the spare host. The old pair wakes, and the name
+# still lists its receiver. So it delivers and acknowledges a second step 2 beside its running successors. CONTROL=1 gives
+# all ends an attempts_folder.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
-count_attempts()
+share_attempts() if CONTROL else count_attempts()
 OLD, SPARE, IDLE = (f"127.0.1.{host}" for host in range(1, 4))
 start = lambda host: Worker(host, f"state-{host}", shared_memory=0)
 with open("hosts", "w") as hosts:
@@ -25,7 +25,7 @@ sleep(0.5)
 old_sender.worker.pause(), old_receiver.worker.pause()
 sleep(4)
 old_receiver.worker.wake(), old_sender.worker.wake()
-sleep(3 if CONTROL else 0.8)
+sleep(0.8)
 old_sender.worker.pause(), old_receiver.worker.pause()
 new_sender, new_receiver = deliver(C, SPARE, b"step 2", resume_from=place)
 sleep(4)

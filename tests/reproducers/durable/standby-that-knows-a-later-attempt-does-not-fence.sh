@@ -1,13 +1,13 @@
 #!/bin/bash
 # B1. Both ends of a job are frozen, and its launcher starts attempt 1 on other hosts. The receiver's name lists both hosts.
 # The new pair delivers step 2. The new receiver then restarts on an empty folder with its application's cursor, and is told
-# the attempts again, while its sender is down. The old pair wakes. Its sender asks the running successor, which knows of
-# attempt 1, and must fail with `fenced`. But it goes back, and a second step 2 is handed over and acknowledged.
+# the attempts again, while its sender is down. The old pair wakes within its timeout. The name still lists
+# the old receiver, so a second step 2 is handed over and acknowledged.
 # The old pair also has an ephemeral stream. UNATTACHED=1 needs no restart: the new sender only starts late.
-# CONTROL=1 keeps the new receiver's folder.
+# CONTROL=1 gives all ends an attempts_folder.
 exec "$(dirname "$0")/../lib/workers" <<'PY'
-count_attempts()
-D, NEXT = "127.0.0.5", {"attempt": 1, "peer_attempt": 1}
+share_attempts() if CONTROL else count_attempts()
+D, NEXT = "127.0.0.5", {} if CONTROL else {"attempt": 1, "peer_attempt": 1}
 shell(f"echo '{B} worker\n{D} worker' >hosts && mount --bind hosts /etc/hosts")
 shell("echo 'multi on' >host.conf && mount --bind host.conf /etc/host.conf")
 old_pair = Worker(A, "s"), Worker(B, "r")
@@ -36,7 +36,7 @@ else:
     cursor = receiver.committed()
     for worker in new_pair:
         worker.kill()
-    Worker(D, "r2" if CONTROL else "empty").receiver(**DURABLE, **NEXT, resume_from=cursor)
+    Worker(D, "empty").receiver(**DURABLE, **NEXT, resume_from=cursor)
 for worker in old_pair:
     worker.wake()
 result = attempt(lambda: old_sender.send(data=b"stale step 2") and old_sender.flush())

@@ -208,6 +208,27 @@ TEST_F(Resuming, TakesTheVersionFromTheReceiversCursorIfBothStatesAreLost) {
   }
 }
 
+TEST_F(Resuming, SeeksAheadToANamedReceiverThatHasOnlyItsCursor) {
+  a.source_version = "monday";
+  StreamOptions options = kAccepting;
+  options.receiver_name = "worker";
+  ReceiveStream& receiver = b.open_receiver({options});
+  SendStream& earlier = a.open_sender(b, options);
+  for (const bool commits : {true, false}) {
+    earlier.send({first});
+    bed.run_for(100ms);
+    place = receiver.receive().value().end;
+    if (commits) receiver.commit(place);
+  }
+  a.restart();
+  wipe(b);
+  const Sink& sink = b.open_sink(at_place(options));
+  SendStream& sender = a.open_sender(b, options);
+  await_seek_request(sender);
+  sender.seek(place);
+  EXPECT_TRUE(delivers_second(sender, sink));
+}
+
 TEST_F(Resuming, SavesAnAddedVersionWhileItIsStillBehindItsReceiver) {
   deliver_first("");
   const sim::SimulatedDisk::Files behind = a.host.disk().files();

@@ -46,7 +46,8 @@ void FailureChecker::on_failed(const Incarnation& end, const Error& error) {
   findings_.reach(fmt::format("{} failed: {}", end.role == kSender ? "sender" : "receiver", cause));
   if (says(error, "another `source_version`")) findings_.reach("version refused");
   const EndCase& receiver = stream_.ends[kReceiver];
-  if (says(error, "neither end has a record") && receiver.lost_state() && !receiver.saves_cursor) return;
+  const bool is_on_record = receiver.saves_cursor && stream_.statement == Statement::attempts;
+  if (says(error, "neither end has a record") && receiver.lost_state() && !is_on_record) return;
   if (says(error, "was frozen for") && stream_.statement == Statement::attempts &&
       end.longest_absence > std::max(stream_.ends[end.role].timeout, kSuccessorsWait))
     return;
