@@ -42,13 +42,14 @@ The slow-host search, over 300 seeds, with a host that takes 100 to 200 packets 
 | Hellos that back off twice as fast (not kept: it slows the search for a port) | 1,507 | 7.7 |
 | With that, a late Welcome counts for twice as much (kept) | 1,275 | 7.7 |
 
-On real sockets, one run each on shared cores:
+On real sockets, one run each on shared cores, and three by turns on quiet ones where there is a range:
 
 | Case | Before | The study's patch | Now |
 | --- | --- | --- | --- |
 | Eight jobs of 16, behind 1,000 packets a second | One in 30 s | 7 to 11 s | 11 s |
 | Packets a second, 20 s after a cut of 2 s | 14,000 | 170 to 800 | 185 |
-| Six jobs of 50, with three hosts limited both ways | None in 80 s | 60 to 70 s | 19 s, against an aim of 15 |
+| Six jobs of 50, with three hosts limited both ways | None in 40 s | 60 to 70 s | 18 to 24 s, against an aim of 15 |
+| 1,024 ranks on eight cores | 22 to 36 s | | 13 to 19 s |
 | Packets a second toward an idle rank of 50 | 119 | | 7.7 |
 | 512 diallers of a busy rank | 135 to 163 fail | | All in 12.5 s |
 
