@@ -242,6 +242,9 @@ void Membership::on_stream_failed(int peer, const Error& error) {
   const std::optional<Farewell> farewell = find_farewell(error);
   if (farewell && std::holds_alternative<uint64_t>(*farewell)) record_departure(peer, std::get<uint64_t>(*farewell));
   if (has_left(peer)) return;
+  // The process that this rank has met spoke its wire version, so another one is at that address.
+  if (!farewell && error.code() == ErrorCode::incompatible && roster_.seat_of(peer))
+    return subscription_.report_replaced(peer);
   if (!farewell) {
     const bool is_lost = error.code() != ErrorCode::system && error.code() != ErrorCode::message_too_large;
     return fail_after_grace(

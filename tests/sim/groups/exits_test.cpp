@@ -1,5 +1,6 @@
 // How calls end, so that a rank may vanish as soon as its own have succeeded.
 #include "collective/simulated_job.h"
+#include "support/known_fault.h"
 
 namespace taketurns::collective {
 namespace {
@@ -75,6 +76,36 @@ TEST(Exits, WaitUntilEveryTokenIsAcknowledged) {
   job.repair();
   job.pass(100ms);
   EXPECT_TRUE(job.has_succeeded(0) && job.has_succeeded(1));
+}
+
+// To rank 1 this looks like a call in which rank 0 died before it had its result, and to rank 0 like one that succeeded
+// everywhere. Waiting for a further message would only move the same doubt to that one.
+TEST(Success, OfARankIsSharedThoughItThenDies) {
+  bool differs = false;
+  for (uint64_t seed = 0; seed < 200 && !differs; ++seed) {
+    SimulatedJob job(3, seed);
+    job.pass(500ms);
+    job.loss = 0.3;
+    job.all_reduce_except(-1, 10);
+    while (!job.outcomes[0].time) job.pass(10us);
+    job.kill_visibly(2);
+    job.hosts[0].kill();
+    job.pass(kTimeout + 1s);
+    differs = job.has_succeeded(0) && !job.has_succeeded(1);
+  }
+  expect_known_fault(differs, "a sum has succeeded on one rank, and failed on another");
+}
+
+TEST(Replacements, OfAnotherReleaseCountAsDeaths) {
+  SimulatedJob job(3);
+  job.pass(1s);
+  job.hosts[2].kill();
+  job.all_reduce_except(2, 10);
+  job.hosts[0].run([&] {
+    job.process(0).communicator->membership().roster().on_failed(2, {ErrorCode::incompatible, "it speaks version 1"});
+  });
+  job.pass(2s);
+  for (const int rank : {0, 1}) EXPECT_EQ(job.outcomes[rank].error.value().code(), ErrorCode::peer_restarted);
 }
 
 TEST(Success, OfARankIsSharedThoughItThenAbortsTheGroup) {
