@@ -69,11 +69,12 @@ class Deliveries::List : public std::enable_shared_from_this<List> {
     }
   }
 
-  void await_listed() noexcept {
-    if (!has_started_ || !home_.is_current()) return;
+  bool await_listed() noexcept {
+    if (!has_started_ || !home_.is_current()) return false;
     const Turn turn(*this);
     std::unique_lock lock(mutex_);
     progressed_.wait(lock, [&, needed = added_] { return ended_ >= needed || has_left_ || turn.would_deadlock; });
+    return !has_left_ && !turn.would_deadlock;
   }
 
   void stop() noexcept {
@@ -264,7 +265,7 @@ void Deliveries::await_releases(Patience patience, const void* source) noexcept 
   list_->await_releases(patience, source);
 }
 
-void Deliveries::await_listed() noexcept { list_->await_listed(); }
+bool Deliveries::await_listed() noexcept { return list_->await_listed(); }
 
 void Deliveries::stop() noexcept { list_->stop(); }
 

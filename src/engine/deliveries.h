@@ -49,8 +49,9 @@ class Deliveries {
   /// that keeps them waiting, since that may want a lock which the caller holds. But it always waits for a callback of
   /// `source`, unless that is the caller or is waiting for the caller.
   void await_releases(Patience patience, const void* source) noexcept;
-  /// Waits until all that is listed by now has run, unless the thread is the caller or is waiting for it.
-  void await_listed() noexcept;
+  /// Waits until all that is listed by now has run, unless the thread is the caller or is waiting for it. Returns false
+  /// if it cannot wait.
+  bool await_listed() noexcept;
   /// Waits until the list is empty, and ends the thread. If the thread is the caller or is waiting for it, the thread
   /// empties the list later, without calling the log hook or on_refusal.
   void stop() noexcept;

@@ -57,6 +57,8 @@ class GroupEndpoint::State : public std::enable_shared_from_this<State> {
   void finish(const OperationState& operation, const std::optional<Error>& error = {}, int source = -1);
   /// As Operation::withdraw(), for a receive of this group.
   bool withdraw(const OperationState& operation, const collective::GroupState& group);
+  /// That of each open group, if it is not done.
+  std::vector<OperationState> last_ended_collectives();
   /// Serves the transport until the operation is done or the limit has passed.
   void wait_for(const Operation::State& operation, Duration limit);
 

@@ -329,6 +329,17 @@ bool GroupEndpoint::State::withdraw(const OperationState& operation, const colle
   });
 }
 
+std::vector<GroupEndpoint::State::OperationState> GroupEndpoint::State::last_ended_collectives() {
+  return reactor_.use(Access::read, [this](Access&) {
+    std::vector<OperationState> last;
+    for (const Member& member : groups_) {
+      if (OperationState operation = member.group->last_ended_collective.lock(); operation && !operation->is_done())
+        last.push_back(std::move(operation));
+    }
+    return last;
+  });
+}
+
 void GroupEndpoint::State::wait_for(const Operation::State& operation, Duration limit) {
   std::optional<uint64_t> events;
   const auto is_done = [&](Access& access) {

@@ -226,8 +226,13 @@ void Operation::notify(std::function<void()> action) const {
   state_->attach([action = std::move(action)] { collective::Places(collective::Places::Groups()).fill(action); });
 }
 
+// A collective's callbacks are listed only once those of the one before it have run.
 void Operation::await_due_callbacks() const {
-  if (const auto endpoint = state_->group_->endpoint.lock()) endpoint->deliveries().await_listed();
+  const auto endpoint = state_->group_->endpoint.lock();
+  if (!endpoint || endpoint->is_inherited()) return;
+  const std::vector<State::Pointer> last = endpoint->last_ended_collectives();
+  while (endpoint->deliveries().await_listed() && !std::ranges::all_of(last, &State::is_done)) {
+  }
 }
 
 void Operation::State::attach(std::function<void()> action) {

@@ -117,7 +117,7 @@ TEST_P(Callbacks, CallsWithDifferentLabelsFailAndTakeNoData) {
       return group.barrier();
     });
     job.groups[1]->set_label("loss");
-    for (const Operation& each : job.start([&](Group&group, int rank) { return sum(group, data[rank]); }))
+    for (const Operation& each : job.start([&](Group& group, int rank) { return sum(group, data[rank]); }))
       EXPECT_THAT([&] { each.wait(); }, throws_error(ErrorCode::incompatible, "the label \"loss\""));
     EXPECT_TRUE(data == job.patterns(count));
   }
@@ -138,6 +138,26 @@ TEST_P(Callbacks, HaveRunBeforeTheOperationIsDone) {
   began.get_future().wait();
   barrier.wait();
   EXPECT_TRUE(ended);
+}
+
+TEST_P(Callbacks, ThatAreDueIncludeThoseBehindAnEarlierCollectives) {
+  LocalJob job(GetParam(), 2);
+  std::promise<void> has_message;
+  std::atomic<int> ended = 0;
+  job.groups[0]->barrier().notify([&] {
+    has_message.get_future().wait();
+    std::this_thread::sleep_for(50ms);
+  });
+  for (int count = 0; count < 2; ++count)
+    job.groups[0]->barrier().notify([&] { std::this_thread::sleep_for(20ms), ++ended; });
+  job.groups[0]->barrier();  // Rank 1 can pass this only once the others have ended on rank 0.
+  for (int count = 0; count < 4; ++count) job.groups[1]->barrier().wait();
+  job.groups[1]->send({}, 0);
+  const Operation message = job.groups[0]->receive({}, 1);
+  message.wait();
+  has_message.set_value();
+  message.await_due_callbacks();
+  EXPECT_EQ(ended, 2);
 }
 
 TEST_P(Callbacks, MayUseAGroupThatIsBeingDestroyed) {
