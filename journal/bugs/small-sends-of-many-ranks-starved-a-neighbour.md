@@ -18,6 +18,8 @@ A send brings its data along only while that leaves at most 32 KiB unacknowledge
 
 With this alone, the neighbour's slowest burst took 1.1 s. Simulated, it fell from 2.7 to 4.0 equal shares to under 0.8.
 
+That was not enough behind a buffer of 100 ms, where nothing is lost. Workers that each awaited 32 KiB kept a queue standing, and the neighbour took 15 to 20 shares. So for a second after a round trip has been 2 ms over its least, only 1 KiB may be under way. Those cases then took 0.3 to 0.4. Halving the urgent window on loss did not help, since such senders keep a queue at any window.
+
 **Wrong guess:** that a held message should suggest a burst, as a large one does. A steady stream of them then looked like one burst that was always about to finish, and the neighbour took 10 to 13 shares.
 
 ## Cost
@@ -33,6 +35,10 @@ Microseconds for each message over loopback UDP, in three alternating runs on a 
 | 16 of 32 KiB | 45 to 70 | 45 to 48 |
 
 On a long path, a held message takes one round trip more, but is no longer limited to 36 KiB for each.
+
+## What is left
+
+Requests, messages of up to 128 bytes and small collectives still bypass congestion control. Simulated, twenty workers with 256 such messages each in flight held the neighbour for 2 to 3 shares.
 
 ## Test
 

@@ -16,6 +16,11 @@ namespace {
 constexpr size_t kMaxPieceBytes = 64 << 20;
 /// Asking for so few bytes would take more urgent ones than sending them.
 constexpr size_t kMaxTinyBytes = 128;
+/// Many senders that each await one small message can keep a queue standing, to which other flows yield. So for a while
+/// after a peer's round trip has shown a long one, only so many bytes may bypass congestion control.
+constexpr size_t kMaxBytesIntoQueue = 1024;
+constexpr Duration kLongQueue = std::chrono::milliseconds(2);
+constexpr Duration kQueueMemory = std::chrono::seconds(1);
 /// See Channels::remind(). It is long, since a spare receive may stay posted for ever.
 constexpr Duration kReceiveReminder = std::chrono::milliseconds(800);
 
@@ -88,8 +93,15 @@ bool PointToPoint::must_hold_back(const Send& send) {
   for (; !peer.urgent.empty() && control_.is_done_with(send.peer, peer.urgent.front().first); peer.urgent.pop_front())
     peer.urgent_bytes -= peer.urgent.front().second;
   if (peer.held_back > 0) return !send.data.empty();
-  return send.data.size() > kMaxTinyBytes && peer.urgent_bytes + send.data.size() > kMaxEagerBytes &&
-         !membership_.roster().directory.shares_memory_with(send.peer);
+  const size_t under_way = peer.urgent_bytes + send.data.size();
+  if (send.data.size() <= kMaxTinyBytes || under_way <= kMaxBytesIntoQueue) return false;
+  Directory& directory = membership_.roster().directory;
+  if (directory.shares_memory_with(send.peer)) return false;
+  const std::optional<Address> address = directory.dialled(send.peer);
+  const std::optional<UdpPath> path = address ? transport_.path_to(*address) : std::nullopt;
+  if (path && path->round_trip > path->least_round_trip + kLongQueue)
+    peer.queued_until = transport_.now() + kQueueMemory;
+  return under_way > kMaxEagerBytes || transport_.now() < peer.queued_until;
 }
 
 // A send is announced at once, to keep its order, so one that is staged cannot bring its data along.

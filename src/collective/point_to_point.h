@@ -146,6 +146,7 @@ class PointToPoint {
     std::deque<std::pair<uint64_t, size_t>> urgent;
     size_t urgent_bytes = 0;
     size_t held_back = 0;
+    Time queued_until = Time::min();
     bool has_spoken = false;  // Since the last round of reminders.
   };
 

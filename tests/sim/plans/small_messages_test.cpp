@@ -22,8 +22,9 @@ void pass_message(Cluster& cluster, const Cluster::Job& job, int from, Input dat
 }
 
 /// In each round, every worker sends so many messages to rank 0. Returns a neighbour's slowest burst, in equal shares.
-double slowest_burst_beside(size_t size, int in_round, uint64_t seed) {
+double slowest_burst_beside(size_t size, int in_round, Duration buffer, uint64_t seed) {
   ClusterOptions options = kSlowLink;
+  options.buffer = buffer;
   options.seed = seed;
   Cluster cluster(options);
   std::vector<int> machines(kWorkers + 1);
@@ -55,8 +56,11 @@ double slowest_burst_beside(size_t size, int in_round, uint64_t seed) {
 }
 
 TEST(SmallMessages, OfManyRanksLeaveANeighbourItsShare) {
-  for (const auto& [size, in_round] : {std::pair{32768, 16}, {32768, 1}, {4096, 64}}) {
-    for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_LT(slowest_burst_beside(size, in_round, seed), 1.5) << size;
+  for (const Duration buffer : {20ms, 100ms}) {
+    for (const auto& [size, in_round] : {std::pair{32768, 16}, {32768, 1}, {4096, 64}, {1024, 32}}) {
+      for (uint64_t seed = 1; seed <= 3; ++seed)
+        EXPECT_LT(slowest_burst_beside(size, in_round, buffer, seed), 1.5) << size << " " << to_string(buffer);
+    }
   }
 }
 
