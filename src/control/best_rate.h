@@ -6,23 +6,26 @@
 
 namespace taketurns {
 
-/// The best rate at which an endpoint has delivered payload over all its flows. It estimates the rate that the
-/// endpoint's bursts would have alone, for the statistics and for judging which bytes can wait.
+/// The best rate at which an endpoint, or one of its flows, has delivered payload in its recent bursts. It estimates
+/// the rate that they would have alone.
 class BestRate {
  public:
-  /// `busy` is the time with data to send since the last call.
-  void on_delivered(Bytes size, Duration busy);
+  /// `busy` is the time with data to send since the last call, and `burst` the number of the present burst.
+  void on_delivered(Bytes size, Duration busy, uint64_t burst);
   void on_round_trip(Duration time) { longest_round_trip_ = std::max(longest_round_trip_, time); }
   /// Call this when there is nothing left to send.
   void on_drained();
 
   /// Zero until a rate has been measured.
-  Rate get() const { return best_; }
+  Rate get() const { return std::max(best_, earlier_); }
 
  private:
   void restart();
 
-  Rate best_;
+  Rate best_;           // Of the latest bursts,
+  Rate earlier_;        // and of those before them.
+  int bursts_ = 0;      // Of the latest, those that have shown a rate.
+  uint64_t burst_ = 0;  // The last of them.
   Bytes since_drained_;
   Bytes span_size_;
   Duration span_time_{};

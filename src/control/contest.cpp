@@ -32,6 +32,8 @@ constexpr double kShared = 0.5;
 
 // One claim and TCP do not keep losing this part, so there are several claims.
 constexpr double kLossAmongClaims = 0.04;
+// On a fast link they do, and TCP at its NIC's rate leaves no queue between bursts. There it takes this part to tell.
+constexpr double kLossAmongFastClaims = 0.12;
 // They keep at least this part of a deep buffer full.
 constexpr double kLeastFull = 0.25;
 // A drain leaves a flow this part of its peak, if it had that much. TCP at the link's rate keeps only what others add.
@@ -93,6 +95,7 @@ bool Contest::is_among_claims() const {
 
 // A flow that was computing when the others emptied the queue must not begin their contest again.
 bool Contest::has_missed_the_end() const {
+  if (law_.is_fast() && throughput_.lasting_loss() < kLossAmongFastClaims) return false;
   return overflows_.is_deep(law_) && is_among_claims() && law_.least < kLeastFull * overflows_.buffer();
 }
 

@@ -18,6 +18,8 @@ constexpr Duration kLongestTested = std::chrono::seconds(3);
 // No stall or chance makes a long burst slow throughout. So it counts as a proof for each such time, up to so many.
 constexpr Seconds kProvingSolo{0.15};
 constexpr double kMostProofs = 3;
+// A burst that has waited must send this many times as fast as those that shared the link.
+constexpr double kLeastGain = 1.25;
 
 }  // namespace
 
@@ -43,28 +45,47 @@ void Deference::on_resume(const FlowSample& flow, Duration pause) {
 // In a shared queue, a young burst that collides meets the others' queue, starves by its weight, and catches up later.
 void Deference::review(const Record& burst) {
   const BurstProgress& progress = burst.progress;
-  if (!burst.early_speed || progress.age == Duration{}) return;
+  if (!burst.early_speed || progress.age == Duration{} || progress.solo_time == Duration{}) return;
   const double speed = progress.fraction() * (progress.solo_time / Seconds(progress.age));
   const double most = 2 * params_.proofs_to_wait;
   const Duration last_solo = std::exchange(last_solo_, progress.solo_time);
-  if (alike_ >= 0 && progress.solo_time < kMuchLess * last_solo) {
+  const Rate alone = progress.size / progress.solo_time;
+  const Rate last_alone = std::exchange(last_alone_, alone);
+  if ((burst.waited > 0 || burst.has_given_up) && evidence_ >= params_.proofs_to_wait) review_wait(burst);
+  if (alike_ >= 0 && last_alone > Rate() && last_alone < alone * kMuchLess) {
     // Weights would have shown this higher rate at once.
     if (std::exchange(alike_, -1) >= params_.bursts_before_test) evidence_ = most;
+    shared_rate_ = last_alone;
   } else if (alike_ >= 0 && burst.waited == 0) {
     alike_ = speed > params_.lone_speed && (alike_ == 0 || burst.made_its_own_queue) &&
                      alike_ < 4 * params_.bursts_before_test
                  ? alike_ + 1
                  : -1;
   }
-  if (speed > params_.lone_speed) {
-    evidence_ -= std::clamp(evidence_, 0.0, 0.5);  // It fades while bursts run as if alone.
-  } else if (burst.waited == 0 && speed < kMuchLess) {
+  if (speed > params_.lone_speed || burst.waited > 0) {
+    // It fades while bursts run as if alone, and while they wait, since a wait makes any burst seem slow.
+    evidence_ -= std::clamp(evidence_, 0.0, 0.5);
+  } else if (speed < kMuchLess) {
     // TCP at its NIC's rate also leaves the queue empty until a burst opens, but it then overflows it.
     const bool is_apart = burst.made_its_own_queue && !burst.has_lost && *burst.early_speed > kMuchLess * speed;
     // A checkpoint, or a short burst that was taken for one, is no such burst.
     const Seconds length = progress.fraction() * std::min(progress.solo_time, last_solo);
     const double proofs = std::clamp(length / kProvingSolo, 1.0, kMostProofs);
     evidence_ = std::clamp(evidence_ + (is_apart ? proofs : -params_.proofs_to_wait), std::min(evidence_, -most), most);
+    shared_rate_ = shared_rate_ > Rate() ? (shared_rate_ * 3 + alone * speed) / 4 : alone * speed;
+  }
+}
+
+// Every wait is vain beside traffic that never pauses, and for a job that is slow only by a best rate that is too high.
+// Each further failure doubles the time until the next attempt.
+void Deference::review_wait(const Record& burst) {
+  const BurstProgress& progress = burst.progress;
+  const Seconds sending = progress.age - burst.waited * Seconds(progress.solo_time);
+  const bool has_gained = progress.delivered > shared_rate_ * (kLeastGain * sending);
+  if (has_gained && !burst.has_given_up) {
+    failures_ = 0;
+  } else if (++failures_ > params_.proofs_to_wait) {
+    evidence_ = -std::exp2(std::min(failures_ - params_.proofs_to_wait, 10.0));
   }
 }
 
@@ -115,13 +136,10 @@ double Deference::decide(const FlowSample& flow, double speed) {
       !std::exchange(has_tested_, true)) {
     return shortest < 2 * params_.mean_wait ? std::max(params_.mean_wait * (0.5 + luck), shortest) : 0;
   }
-  if (speed > params_.lone_speed && burst_.waited > 0) failures_ = 0;
   if (speed > params_.lone_speed || evidence_ < params_.proofs_to_wait || burst_.progress.fraction() > 0.5) return 0;
   const double wait = std::max(params_.mean_wait * (0.5 + luck), shortest);
-  if (burst_.waited + wait <= params_.max_wait) return wait;
-  // Traffic that never pauses makes every wait vain. Each further failure doubles the time until the next attempt.
-  if (++failures_ > params_.proofs_to_wait) evidence_ = -std::exp2(std::min(failures_ - params_.proofs_to_wait, 10.0));
-  return 0;
+  burst_.has_given_up = burst_.waited + wait > params_.max_wait;
+  return burst_.has_given_up ? 0 : wait;
 }
 
 Allowance Deference::allowance(Time now) const {

@@ -36,11 +36,13 @@ class Deference final : public Controller {
     bool has_lost = false;
     bool made_its_own_queue = false;  ///< Its first packet met much less than later ones.
     double waited = 0;                ///< In solo times.
+    bool has_given_up = false;        ///< It was still slow when it could wait no longer.
   };
 
   void enter(State state, const FlowSample& flow, Seconds length);
   void open(const FlowSample& flow);
   void review(const Record& burst);
+  void review_wait(const Record& burst);
   /// Returns for how many solo times to wait.
   double decide(const FlowSample& flow, double speed);
 
@@ -60,6 +62,8 @@ class Deference final : public Controller {
   int failures_ = 0;     // Bursts in a row that have waited in vain.
   int alike_ = 0;        // Counts the first bursts while all seem to be alone at one rate, and is then -1.
   Duration last_solo_{};
+  Rate last_alone_;
+  Rate shared_rate_;  // Of the recent bursts that were slow, and did not wait.
   bool has_tested_ = false;
 };
 

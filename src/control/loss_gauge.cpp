@@ -27,6 +27,12 @@ void LossGauge::acquit() {
   cable_ = cable_packets_ = 0;
 }
 
+void LossGauge::forget_heavy_loss() {
+  if (tested_) acquit();
+  policer_.reset();
+  rests_.reset();
+}
+
 void LossGauge::on_queue(Seconds queue, Seconds level, Seconds trip, Seconds elapsed) {
   level_ = level;
   queue_ = queue;

@@ -27,6 +27,8 @@ class LossGauge {
   void acquit();
   /// The same, but what is known of the cable stays.
   void dismiss_policer() { policer_.reset(); }
+  /// The heavy loss has ended. Light loss may be missing by chance, so what is known of that stays.
+  void forget_heavy_loss();
   /// `level` is the queue that a flow of weight 1 would hold by itself. The sample stands for the time `elapsed`.
   void on_queue(Seconds queue, Seconds level, Seconds trip, Seconds elapsed);
   void on_delivered(double packets, Time sent, Time now);

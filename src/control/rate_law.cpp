@@ -55,6 +55,8 @@ constexpr double kWaryTrips = 4.5;
 // An overflow is heavy loss beyond this many times a cable's, in a window of at least so many packets.
 constexpr double kCableMargin = 4;
 constexpr double kOverflowWindow = 30;
+// A path that has lost so many packets in a row, without a queue, carries none of that size.
+constexpr double kBlackHolePackets = 8;
 // In packets for each round trip.
 constexpr double kSparsestPace = 0.25;
 constexpr Duration kOverflowReports = std::chrono::milliseconds(100);  // A receiver's come at least this often.
@@ -102,7 +104,7 @@ void RateLaw::on_resume(const FlowSample& flow, Duration pause) {
   // A collective waits between its steps, which tells nothing of the other jobs.
   const bool is_same_burst = std::exchange(burst_number_, flow.share.burst_number) == flow.share.burst_number;
   if (has_price_ && is_same_burst && to_seconds(pause) < 2 * trip_ + params_.stall_in_noises * noise_.mean()) return;
-
+  if (!is_same_burst) forget_unmet_limits();
   begin(flow, pause);
 }
 
@@ -134,6 +136,19 @@ void RateLaw::begin(const FlowSample& flow, Duration pause) {
   if (has_computed) cut_ /= 2;
   contest_.on_resume(flow.now);
   share_ = pace_ = contested(pace_);
+}
+
+void RateLaw::forget_unmet_limits() {
+  if (peak() * params_.headroom > limit_) limits_.on_limited();
+  limits_.on_new_burst();
+  if (limits_.doubts_loss()) {
+    losses_.forget_heavy_loss();
+    cut_ = 0;
+  }
+  if (limits_.doubts_peak()) {
+    is_starting_ = true;
+    is_measured_ = false;
+  }
 }
 
 // On a long path, the round trips that patience costs would delay a job that is alone.
@@ -257,12 +272,19 @@ double RateLaw::growth_while_empty(const FlowSample& flow, double target, double
 
 // What an outage has lost says nothing of the path that returns.
 void RateLaw::on_ack(const AckEvent& ack) {
-  // Packets that were too large for the path were lost at any rate.
-  if (count(ack.flow.packet) < packet_) losses_.acquit();
+  // Packets that were too large for the path were lost at any rate. If next to none came through, that was an outage.
+  const bool has_shrunk = count(ack.flow.packet) < packet_;
+  if (has_shrunk) losses_.acquit();
+  const bool was_black_hole = has_shrunk && lost_in_a_row_ >= kBlackHolePackets && queue_ < level();
+  if (was_black_hole) {
+    packet_ = count(ack.flow.packet);
+    cut_ = recent_loss_ = 0;
+  }
   // Packets that have only waited in a queue were no outage.
   const Duration queued = ack.timings.empty() ? Duration{} : ack.timings.back().both_ways;
   const double silence = to_seconds(ack.flow.now - heard_ - queued);
-  if (ack.flow.is_active && departures_.has_started() && silence > kOutage + 4 * (trip_ + packet_ / pace_) + bridge_) {
+  if (ack.flow.is_active && departures_.has_started() &&
+      (was_black_hole || silence > kOutage + 4 * (trip_ + packet_ / pace_) + bridge_)) {
     begin(ack.flow, Duration{});
     counts_losses_from_ = ack.flow.now;
   }
@@ -337,6 +359,7 @@ void RateLaw::on_timing(const FlowSample& flow, const PathEstimate& path) {
   if (is_uncontended_ && queue_ >= level / 2 && flow.now - contended_ > kAloneFor &&
       trip_ > 2 * (least_trip_ + level + to_seconds(path.both_ways)))
     makes_room_until_ = flow.now + from_seconds(3 * trip_);
+  if (queue_ >= level / 2) limits_.on_limited();
   is_uncontended_ = queue_ < level / 2 && !losses_.policer();
   if (!is_uncontended_) contended_ = flow.now;
 
@@ -420,6 +443,7 @@ void RateLaw::on_outcome(const Outcome& packets, Time now) {
   switch (packets.fate) {
     case Fate::delivered:
       best_.on_received(count(packets.size));
+      if (count(packets.size) >= packet_) lost_in_a_row_ = 0;
       delivered_ += count(packets.size);
       last_burst_.on_received(packets.size, packets.sent);
       losses_.on_delivered(count(packets.size) / packet_, packets.sent, now);
@@ -429,6 +453,8 @@ void RateLaw::on_outcome(const Outcome& packets, Time now) {
       const double unexplained = packet_ * losses_.on_lost(count(packets.size) / packet_, packets.sent, now);
       const double missing = losses_.verdict() == LossGauge::Verdict::cable ? unexplained : count(packets.size);
       best_.on_received(count(packets.size) - missing);
+      limits_.on_lost();
+      lost_in_a_row_ += count(packets.size) / packet_;
       if (!is_uncontended_ && !losses_.policer()) best_.on_overflowed(unexplained);
       last_loss_ = unexplained / window;
       recent_loss_ += missing / window;

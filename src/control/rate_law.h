@@ -9,6 +9,7 @@
 #include "control/path_noise.h"
 #include "control/peak_rate.h"
 #include "control/short_buffer.h"
+#include "control/unmet_limits.h"
 
 namespace taketurns {
 
@@ -37,6 +38,7 @@ class RateLaw final : public Controller {
   // Times are in seconds since the last pause, sizes in bytes and rates in bytes a second.
 
   void begin(const FlowSample& flow, Duration pause);
+  void forget_unmet_limits();
   void open(const FlowSample& flow);
   void on_timing(const FlowSample& flow, const PathEstimate& path);
   void on_outcome(const Outcome& packets, Time now);
@@ -72,6 +74,7 @@ class RateLaw final : public Controller {
   LossGauge losses_;
   LossFloor loss_floor_;
   ShortBuffer short_buffer_;
+  UnmetLimits limits_;
   Contest contest_;
   double packet_ = 0;
   Time resumed_;
@@ -94,6 +97,7 @@ class RateLaw final : public Controller {
   double cut_ = 0;      // What loss has taken from that.
   double last_loss_ = 0;
   double recent_loss_ = 0;  // In windows.
+  double lost_in_a_row_ = 0;  // In packets, since a full one came through.
   double target_ = 0;
   double queue_ = 0;
   double price_ = 0;  // The queue over several round trips.

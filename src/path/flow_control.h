@@ -67,7 +67,7 @@ class FlowControl {
   Rate nic_rate() const { return nic_rate_; }
   Rate rate() const { return allowance_.rate; }
   ControllerStatus status() const { return controller_->status(); }
-  Bytes backlog() const { return part_.backlog; }
+  Bytes backlog() const { return part_.backlog + part_.background; }
   /// Fills in the rate, the weight, the delays, and the activity of a flow with data.
   void describe(FlowStatistics& statistics) const;
 

@@ -15,6 +15,7 @@ constexpr Duration kBackgroundAfter = std::chrono::seconds(1);
 // The tracker allocates. If that fails half way, the stream leaves the burst with exactly the bytes that were counted.
 void BurstAccount::update(const Reading& reading, Time now) {
   const Bytes of_other_streams = part_.backlog - counted();
+  part_.background -= in_background();
   try {
     follow(reading, now);
   } catch (...) {
@@ -22,9 +23,11 @@ void BurstAccount::update(const Reading& reading, Time now) {
     backlog_ = reading.backlog;
     const Bytes own = part_.backlog - of_other_streams;
     if (own > Bytes()) despite_exceptions([&] { tracker_.on_discarded(part_, own, now); });
+    part_.background += in_background();
     bid();
     throw;
   }
+  part_.background += in_background();
   bid();
 }
 

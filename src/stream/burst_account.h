@@ -31,6 +31,7 @@ class BurstAccount {
     background,  // The reader is slower than the job's bursts, so the stream counts toward none until it catches up.
   };
 
+  Bytes in_background() const { return state_ == State::background ? backlog_ : Bytes(); }
   void follow(const Reading& reading, Time now);
   void bid();
   void report(Bytes acknowledged, Bytes change, Time now);

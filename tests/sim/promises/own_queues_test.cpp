@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "promises/judged_run.h"
+#include "promises/seeds.h"
 
 namespace taketurns {
 namespace {
@@ -65,6 +66,37 @@ policy = "tcp-cubic"
   const JudgedRun fair(in_own_queues(1, kCubic, {.policy = LabPolicy::fair, .untuned = true}));
   EXPECT_EQ(played.figures.bounds.over_equal_share_bound, 0) << played.summary();
   EXPECT_LT(late_slowdown(played), 1.05 * late_slowdown(fair));
+}
+
+// Acks bunch up in a ring, so its best rate is too high, and each burst seems to share the link.
+TEST(OwnQueues, ALoneRingDoesNotGoOnWaitingForNobody) {
+  const auto ring = [](int larger_bursts, LabPolicy policy, uint64_t seed) {
+    std::vector<std::string> sizes(300, R"("176KB")");
+    std::fill_n(sizes.begin(), larger_bursts, R"("352KB")");
+    const std::string text = fmt::format(R"(duration = "20s"
+[fabric]
+nic = "1Gbit"
+buffer = "20ms"
+timer_lateness = "50us"
+links = [{{ between = ["a", "b"], rate = "50Mbit" }}]
+[[job]]
+name = "lone"
+workers = ["a", "b"]
+pattern = "ring"
+compute = [{}]
+burst = [{}]
+jitter = "2ms"
+)",
+                                         fmt::join(std::vector<std::string>(sizes.size(), R"("50ms")"), ","), fmt::join(sizes, ","));
+    const JudgedRun played(parse_scenario(text, "lone.toml", {.policy = policy, .seed = seed, .untuned = true}));
+    Duration sum{};
+    for (const Burst& burst : bursts_of(played.run.bursts, 0).last(150)) sum += burst.end - burst.start;
+    return to_seconds(sum);
+  };
+  for (const uint64_t seed : seeds(20)) {
+    const int larger = seed % 2 == 0 ? 0 : 5;
+    EXPECT_LT(ring(larger, LabPolicy::taketurns, seed), 1.1 * ring(larger, LabPolicy::fair, seed)) << seed;
+  }
 }
 
 // A job that has always seemed alone waits once, for a part of its burst. A checkpoint must not be that burst.

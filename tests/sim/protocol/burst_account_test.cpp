@@ -52,6 +52,23 @@ TEST_F(Bursts, AreLearnedBesideAStreamThatIsFedAsSlowlyAsItIsRead) {
   EXPECT_LT(bursts().last_time, 20ms);
 }
 
+TEST_F(Bursts, LendNoWeightToAStreamInTheBackground) {
+  b.open_sink();
+  SendStream& checkpoint = a.open_sender(c_, {}, "checkpoint");
+  for (int i = 0; i < 100; ++i) checkpoint.send({megabyte_});
+  send_bursts(15);
+  c_.open_sink({}, "checkpoint");
+  double most = 0;
+  send_bursts(5, [&] {
+    for (const FlowStatistics& flow : a.transport->statistics().flows) {
+      if (flow.peer == c_.host.address()) most = std::max(most, flow.weight);
+    }
+  });
+  EXPECT_GT(checkpoint.unreceived(), Bytes());
+  EXPECT_GT(most, 0.4);
+  EXPECT_LE(most, 1);
+}
+
 TEST_F(Bursts, IncludeTheWaitForALateReceiver) {
   ReceiveStream& reader = b.open_receiver({.window = Bytes(0)});
   std::vector<std::byte> buffer(megabyte_.size());

@@ -10,8 +10,7 @@ using namespace std::chrono_literals;
 constexpr Rate kGigabit = Rate::bits_per_second(1e9);
 
 /// Queues `size` and delivers it in steps of 64 KB at the rate `path`.
-void carry(BurstTracker& tracker, Time& now, Bytes size, Rate path) {
-  BurstPart part;
+void carry(BurstTracker& tracker, BurstPart& part, Time& now, Bytes size, Rate path) {
   tracker.on_queued(part, size, now);
   while (size > Bytes()) {
     const Bytes step = std::min(size, Bytes(64'000));
@@ -19,6 +18,25 @@ void carry(BurstTracker& tracker, Time& now, Bytes size, Rate path) {
     tracker.on_acknowledged(part, step, now);
     size -= step;
   }
+}
+
+/// The same on a new flow.
+void carry(BurstTracker& tracker, Time& now, Bytes size, Rate path) {
+  BurstPart part;
+  carry(tracker, part, now, size, path);
+}
+
+TEST(BurstTracker, TakesAnEndlessStreamOfSuggestedMessagesForNoBurst) {
+  constexpr Bytes kMessage{1'000'000};
+  BurstTracker tracker;
+  BurstPart part;
+  Time now;
+  for (int message = 0; message < 50; ++message) {
+    tracker.suggest(kMessage, now);
+    tracker.on_queued(part, kMessage, now);
+    if (message > 0) tracker.on_acknowledged(part, kMessage, now += kMessage / kGigabit);
+  }
+  EXPECT_FALSE(tracker.progress());
 }
 
 TEST(BurstTracker, TakesASuggestionOnlyAfterAPauseAndNeverOverADeclaration) {
@@ -199,6 +217,37 @@ TEST(BestRate, IsThePathsRate) {
     Time now;
     carry(tracker, now, Bytes(200'000'000), path);
     EXPECT_NEAR(tracker.best_rate() / path, 1, 0.01);
+  }
+}
+
+TEST(BestRate, IsNotThatOfAFasterWayToAnotherPeer) {
+  constexpr Bytes kSize{10'000'000};
+  BurstTracker tracker;
+  BurstPart far;
+  BurstPart near;
+  Time now;
+  for (int burst = 0; burst < 3; ++burst) {
+    tracker.declare(kSize * 2, now += 1s);
+    carry(tracker, near, now, kSize, kGigabit * 50);
+    carry(tracker, far, now, kSize, kGigabit);
+    EXPECT_LT(tracker.best_rate(), kGigabit * 4);
+  }
+  tracker.declare(kSize, now += 1s);
+  tracker.on_queued(far, kSize, now);
+  EXPECT_LT(tracker.best_rate(), kGigabit * 1.4);
+}
+
+TEST(BestRate, FollowsALinkThatHasSlowedWithinTwentyBurstsButNotASlightContention) {
+  constexpr Bytes kSize{2'000'000};
+  for (const double part_left : {0.5, 0.8}) {
+    BurstTracker tracker;
+    BurstPart part;
+    Time now;
+    for (int burst = 0; burst < 30; ++burst) {
+      tracker.declare(kSize, now += 100ms);
+      carry(tracker, part, now, kSize, kGigabit * (burst < 10 ? 1 : part_left));
+    }
+    EXPECT_NEAR(tracker.best_rate() / kGigabit, part_left == 0.5 ? 0.5 : 1, 0.03);
   }
 }
 

@@ -434,6 +434,14 @@ TEST_F(ContestOfAFlow, DoesNotRenewAContestThatEndedWhileItComputed) {
   EXPECT_TRUE(competes_behind(1ms, 0));
 }
 
+TEST_F(ContestOfAFlow, GoesOnCompetingOnAFastLinkThoughItOpensOnAnEmptyQueue) {
+  peak_ = kLink * 5;
+  compete_for_a_deep_buffer(10);
+  pause();
+  step({0ms});
+  EXPECT_TRUE(contest_->competes());
+}
+
 TEST_F(ContestOfAFlow, CompetesAtTheFirstOverflowOfALongQueueOnlyAsANewcomer) {
   for (const bool is_new : {true, false}) {
     begin();
