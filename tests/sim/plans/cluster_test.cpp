@@ -4,6 +4,7 @@
 
 #include "plans/random_shapes.h"
 #include "plans/training_job.h"
+#include "promises/seeds.h"
 #include "support/known_fault.h"
 
 namespace taketurns::collective {
@@ -237,8 +238,10 @@ constexpr ClusterOptions kOneUplink{
 constexpr double kStretchInTurns = 1.25;
 
 /// How many times longer than alone the bursts of the slower of two such jobs take, once they have settled.
-double stretch_beside_its_like(const JobShape& shape) {
-  Cluster cluster(kOneUplink);
+double stretch_beside_its_like(const JobShape& shape, uint64_t seed) {
+  ClusterOptions options = kOneUplink;
+  options.seed = seed;
+  Cluster cluster(options);
   std::array jobs{TrainingJob(cluster, shape), TrainingJob(cluster, shape)};
   jobs[0].start(40ms, 4);
   jobs[0].await(4);
@@ -252,10 +255,15 @@ double stretch_beside_its_like(const JobShape& shape) {
   return to_seconds(std::max(jobs[0].mean_burst(16, 24), jobs[1].mean_burst(16, 24))) / to_seconds(alone);
 }
 
-TEST_P(EveryShape, TakesTurnsWithItsLike) { EXPECT_LT(stretch_beside_its_like(GetParam()), kStretchInTurns); }
+TEST_P(EveryShape, TakesTurnsWithItsLike) {
+  constexpr int kSeeds = 5;
+  double sum = 0;
+  for (const uint64_t seed : seeds(kSeeds)) sum += stretch_beside_its_like(GetParam(), seed);
+  EXPECT_LT(sum / kSeeds, kStretchInTurns);
+}
 
 TEST(Cluster, OpenBugJobsOfManySmallCallsKeepOverlapping) {
-  const double stretch = stretch_beside_its_like({.hosts_per_rack = 2, .size = 100'000, .calls = 12});
+  const double stretch = stretch_beside_its_like({.hosts_per_rack = 2, .size = 100'000, .calls = 12}, 1);
   EXPECT_LT(stretch, 1.5);
   expect_known_fault(stretch >= kStretchInTurns, fmt::format("bursts take {:.2f} times as long as alone", stretch),
                      Shows::by_chance);

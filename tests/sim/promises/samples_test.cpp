@@ -81,7 +81,7 @@ std::vector<Sample> samples() {
       {"jobs-on-a-link", random_jobs_on_a_link, 60, 0.005},
       {"jobs-that-start-behind-a-queue", early_queue, 5, 0.03},
       {"loaded-chain", loaded_chain, 8},
-      {"long-bursts-beside-a-ring", long_beside_short, 5},
+      {"long-bursts-beside-a-ring", long_beside_short, 20, 0.0015},
       {"long-job-on-three-busy-trunks", busy_trunks, 5, 0.02},
       {"restless-ring-on-a-slow-link", restless_ring, 3},
       {"restless-ring-with-late-timers", restless_batches, 3, 0.009},

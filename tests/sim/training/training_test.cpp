@@ -33,7 +33,8 @@ std::vector<Style> styles() {
       {"RingsOfFour", std::vector(3, job({{70, 0.5}, {90, 2}}, 4)), gbit(0.5), 0.5, 25, 10},
       {"BlockingCallForEachLayer", std::vector(4, layer_by_layer({.forward = 8ms, .size = megabytes(0.375)})),
        gbit(0.5), 0.5, 25, 10},
-      {"Fsdp", std::vector(4, fully_sharded(kSmall)), gbit(1), 0.95},
+      // Ten seeds give anything from 0.88 to 0.98.
+      {"Fsdp", std::vector(4, fully_sharded(kSmall)), gbit(1), 0.95, 8, 3, 300},
       {"FsdpOnAnOverloadedLink", std::vector(4, fully_sharded(kSmall)), gbit(0.7), 1},
       {"FsdpWithLargeLayers", std::vector(4, fully_sharded(large)), gbit(0.6), 0.95},
       {"TensorParallel", std::vector(4, tensor_parallel(wide)), gbit(0.75), 1},
@@ -65,7 +66,8 @@ INSTANTIATE_TEST_SUITE_P(Training, Styles, testing::ValuesIn(styles()), testing:
 
 std::vector<Style> overlapping_styles() {
   const Model layers{.layers = 6, .forward = 30ms, .size = megabytes(1), .optimizer = 80ms};
-  return {{"Pipeline", std::vector(4, pipeline({.forward = 2ms, .size = megabytes(0.25)}, 16)), gbit(0.275), 1.5},
+  const Job stages = pipeline({.forward = 2ms, .size = megabytes(0.25)}, 16);
+  return {{"Pipeline", std::vector(4, stages), gbit(0.275), 1.5, 8, 3, 150},  // Ten seeds give 0.5 to 1.8.
           {"PrefetchingFsdp", std::vector(4, prefetching(layers)), gbit(0.45), 1.5},
           // So little is lost here that ten seeds give anything from 0.75 to 1.6.
           {"FsdpOnALightlyUsedLink", std::vector(2, fully_sharded(kSmall)), gbit(1.5), 1.15, 8, 3, 100}};
