@@ -50,7 +50,8 @@ struct EcmpCase {
     return {played.slowdown(), bounds.over_replay_bound, bounds.over_equal_share_bound};
   }
 
-  void check(size_t seed_count) const {
+  /// Checks the limits, and says what the runs have missed.
+  std::string misses(size_t seed_count) const {
     std::vector<std::future<Outcome>> runs;
     for (const uint64_t seed : seeds(seed_count)) {
       if (runs.size() >= kThreads) runs[runs.size() - kThreads].wait();
@@ -66,9 +67,7 @@ struct EcmpCase {
     EXPECT_LE(sum.slowdown / static_cast<double>(seed_count), most_slowdown);
     EXPECT_LE(sum.late, most_late_in_all);
     EXPECT_LE(sum.over_bound, most_over_bound_in_all);
-    expect_known_fault(has_missed,
-                       fmt::format("{} bursts are late by the replay, and {} over the bound", sum.late, sum.over_bound),
-                       Shows::by_chance);
+    return has_missed ? fmt::format("{} bursts are late by the replay, and {} over the bound", sum.late, sum.over_bound) : "";
   }
 };
 
@@ -79,14 +78,20 @@ std::ostream& operator<<(std::ostream& out, const EcmpCase& scenario) {
 
 class EcmpScenario : public testing::TestWithParam<EcmpCase> {};
 
-TEST_P(EcmpScenario, TakesTurnsWithinTheBound) { GetParam().check(6); }
+TEST_P(EcmpScenario, TakesTurnsWithinTheBound) {
+  const std::string misses = GetParam().misses(6);
+  expect_known_fault(!misses.empty(), misses, Shows::by_chance);
+}
 
 INSTANTIATE_TEST_SUITE_P(, EcmpScenario,
                          testing::Values(EcmpCase{"rack-ecmp", "12s", 1.06}, EcmpCase{"busy-pod", "10s", 1.11, 0, 18, 2},
                                          EcmpCase{"crowded-pod", "10s", 1.30, 1, 14, 14}),
                          testing::PrintToStringParamName());
 
-TEST(EcmpMesh, TakesTurnsWithinTheBound) { EcmpCase{"mesh-200", "10s", 1.23, 1, 24}.check(10); }
+TEST(EcmpMesh, TakesTurnsWithinTheBound) {
+  const std::string misses = EcmpCase{"mesh-200", "10s", 1.23, 1, 24}.misses(10);
+  expect_known_fault(!misses.empty(), misses, Shows::by_chance);
+}
 
 TEST(SpineFailures, JobsKeepTakingTurnsThroughEachOutage) {
   const JudgedRun played(shipped_scenario("spine-failures"), {.threads = kThreads});
