@@ -18,6 +18,8 @@ class BestRate {
 
   /// Zero until a rate has been measured.
   Rate get() const { return std::max(best_, earlier_); }
+  /// A single burst may have had only its share throughout.
+  bool spans_several_bursts() const { return bursts_ > 1 || earlier_ > Rate(); }
 
  private:
   void restart();

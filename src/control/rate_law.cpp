@@ -140,7 +140,7 @@ void RateLaw::begin(const FlowSample& flow, Duration pause) {
 
 void RateLaw::forget_unmet_limits() {
   if (peak() * params_.headroom > limit_) limits_.on_limited();
-  limits_.on_new_burst();
+  limits_.on_new_burst(age_);
   if (limits_.doubts_loss()) {
     losses_.forget_heavy_loss();
     cut_ = 0;
@@ -445,6 +445,7 @@ void RateLaw::on_outcome(const Outcome& packets, Time now) {
       best_.on_received(count(packets.size));
       if (count(packets.size) >= packet_) lost_in_a_row_ = 0;
       delivered_ += count(packets.size);
+      limits_.on_delivered(packets.size);
       last_burst_.on_received(packets.size, packets.sent);
       losses_.on_delivered(count(packets.size) / packet_, packets.sent, now);
       return;

@@ -123,6 +123,12 @@ TEST_P(Sampled, EveryBurstKeepsTheBound) {
 
 INSTANTIATE_TEST_SUITE_P(, Sampled, testing::ValuesIn(samples()), testing::PrintToStringParamName());
 
+uint64_t overflowed(const sim::Playback& played) {
+  uint64_t packets = 0;
+  for (const PortCounters& port : played.ports) packets += port.overflowed;
+  return packets;
+}
+
 // Exact fair sharing gives 1.69.
 TEST(WideRings, TakeTurnsOnAShortBuffer) {
   double sum = 0;
@@ -134,11 +140,17 @@ TEST(WideRings, TakeTurnsOnAShortBuffer) {
   EXPECT_LT(sum / 3, 1.3);
 }
 
+// They meet no queue, which must not make their flow doubt its rate.
+TEST(TinyBursts, MakeNoLargeBurstAmongThemOverflowTheBuffer) {
+  for (const uint64_t seed : seeds(5)) {
+    const sim::Playback played = sim::play(reproducer("small-messages-slow-a-lone-job", {.seed = seed, .untuned = true}));
+    EXPECT_LT(overflowed(played), played.datagrams / 100);
+  }
+}
+
 TEST(ShortBuffer, FastFlowsStopOverflowingIt) {
   const sim::Playback played = sim::play(short_buffer(seeds(1)[0]));
-  uint64_t overflowed = 0;
-  for (const PortCounters& port : played.ports) overflowed += port.overflowed;
-  EXPECT_LT(overflowed, played.datagrams / 100);
+  EXPECT_LT(overflowed(played), played.datagrams / 100);
 }
 
 TEST(SharedPolicer, NeitherJobFloodsItForGood) {

@@ -230,8 +230,8 @@ TEST(BestRate, IsNotThatOfAFasterWayToAnotherPeer) {
     tracker.declare(kSize * 2, now += 1s);
     carry(tracker, near, now, kSize, kGigabit * 50);
     carry(tracker, far, now, kSize, kGigabit);
-    EXPECT_LT(tracker.best_rate(), kGigabit * 4);
   }
+  EXPECT_LT(tracker.best_rate(), kGigabit * 4);
   tracker.declare(kSize, now += 1s);
   tracker.on_queued(far, kSize, now);
   EXPECT_LT(tracker.best_rate(), kGigabit * 1.4);
