@@ -10,11 +10,11 @@ struct BurstPart {
   uint64_t burst = 0;  // The number of the burst that `delivered` belongs to.
   Bytes delivered;
   Bytes backlog;
-  Bytes since_idle;       // What it has delivered since its backlog was last empty,
-  Bytes joined_at;        // and what the endpoint had delivered then.
+  Bytes since_idle;  // What it has delivered since its backlog was last empty,
+  Bytes joined_at;   // and what the endpoint had delivered then.
   BestRate rate;
   Duration measured_until{};  // On the endpoint's clock of time with data to send.
-  uint64_t receiver = 0;  // The identity that the flow's session has reached. The flow sets this one.
+  uint64_t receiver = 0;      // The identity that the flow's session has reached. The flow sets this one.
   // The streams set these two: the split of the one that bids most, and its account while that counts a backlog.
   FlowSplit split;
   const void* bidder = nullptr;

@@ -96,7 +96,7 @@ class RateLaw final : public Controller {
   double urgency_ = 0;  // The logarithm of the flow's weight, by its Share.
   double cut_ = 0;      // What loss has taken from that.
   double last_loss_ = 0;
-  double recent_loss_ = 0;  // In windows.
+  double recent_loss_ = 0;    // In windows.
   double lost_in_a_row_ = 0;  // In packets, since a full one came through.
   double target_ = 0;
   double queue_ = 0;

@@ -67,7 +67,8 @@ struct EcmpCase {
     EXPECT_LE(sum.slowdown / static_cast<double>(seed_count), most_slowdown);
     EXPECT_LE(sum.late, most_late_in_all);
     EXPECT_LE(sum.over_bound, most_over_bound_in_all);
-    return has_missed ? fmt::format("{} bursts are late by the replay, and {} over the bound", sum.late, sum.over_bound) : "";
+    return has_missed ? fmt::format("{} bursts are late by the replay, and {} over the bound", sum.late, sum.over_bound)
+                      : "";
   }
 };
 
@@ -84,7 +85,8 @@ TEST_P(EcmpScenario, TakesTurnsWithinTheBound) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, EcmpScenario,
-                         testing::Values(EcmpCase{"rack-ecmp", "12s", 1.06}, EcmpCase{"busy-pod", "10s", 1.11, 0, 18, 2},
+                         testing::Values(EcmpCase{"rack-ecmp", "12s", 1.06},
+                                         EcmpCase{"busy-pod", "10s", 1.11, 0, 18, 2},
                                          EcmpCase{"crowded-pod", "10s", 1.30, 1, 14, 14}),
                          testing::PrintToStringParamName());
 

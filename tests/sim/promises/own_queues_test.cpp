@@ -73,7 +73,8 @@ TEST(OwnQueues, ALoneRingDoesNotGoOnWaitingForNobody) {
   const auto ring = [](int larger_bursts, LabPolicy policy, uint64_t seed) {
     std::vector<std::string> sizes(300, R"("176KB")");
     std::fill_n(sizes.begin(), larger_bursts, R"("352KB")");
-    const std::string text = fmt::format(R"(duration = "20s"
+    const std::string text =
+        fmt::format(R"(duration = "20s"
 [fabric]
 nic = "1Gbit"
 buffer = "20ms"
@@ -87,7 +88,7 @@ compute = [{}]
 burst = [{}]
 jitter = "2ms"
 )",
-                                         fmt::join(std::vector<std::string>(sizes.size(), R"("50ms")"), ","), fmt::join(sizes, ","));
+                    fmt::join(std::vector<std::string>(sizes.size(), R"("50ms")"), ","), fmt::join(sizes, ","));
     const JudgedRun played(parse_scenario(text, "lone.toml", {.policy = policy, .seed = seed, .untuned = true}));
     Duration sum{};
     for (const Burst& burst : bursts_of(played.run.bursts, 0).last(150)) sum += burst.end - burst.start;

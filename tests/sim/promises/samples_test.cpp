@@ -143,7 +143,8 @@ TEST(WideRings, TakeTurnsOnAShortBuffer) {
 // They meet no queue, which must not make their flow doubt its rate.
 TEST(TinyBursts, MakeNoLargeBurstAmongThemOverflowTheBuffer) {
   for (const uint64_t seed : seeds(5)) {
-    const sim::Playback played = sim::play(reproducer("small-messages-slow-a-lone-job", {.seed = seed, .untuned = true}));
+    const sim::Playback played =
+        sim::play(reproducer("small-messages-slow-a-lone-job", {.seed = seed, .untuned = true}));
     EXPECT_LT(overflowed(played), played.datagrams / 100);
   }
 }

@@ -22,7 +22,9 @@ constexpr double kMostSlowdown = 1.1;
 constexpr double kMostPartSlow = 0.08;
 constexpr double kWorstSlowdown = 2.5;
 
-double log_uniform(Random& random, double least, double most) { return least * std::pow(most / least, random.uniform()); }
+double log_uniform(Random& random, double least, double most) {
+  return least * std::pow(most / least, random.uniform());
+}
 double drawn_from(Random& random, std::initializer_list<double> choices) {
   return choices.begin()[random.below(choices.size())];
 }
@@ -94,10 +96,15 @@ std::ostream& operator<<(std::ostream& out, const Fault& fault) { return out << 
 
 std::vector<Fault> faults() {
   return {
-      {"HeavyLoss", [](Path& on) { return on.degrade(fmt::format("loss = {}", drawn_from(on.random, {0.15, 0.3, 0.5}))); }},
+      {"HeavyLoss",
+       [](Path& on) {
+         return on.degrade(fmt::format("loss = {}", drawn_from(on.random, {0.15, 0.3, 0.5})));
+       }},
       {"Cut", [](Path& on) { return event("cut", R"(link = ["a", "b"])", ms(on.begins), ms(on.ends - on.begins)); }},
       {"SlowLink",
-       [](Path& on) { return on.degrade(fmt::format("rate = \"{}Mbit\"", on.mbit / drawn_from(on.random, {2, 5, 50}))); }},
+       [](Path& on) {
+         return on.degrade(fmt::format("rate = \"{}Mbit\"", on.mbit / drawn_from(on.random, {2, 5, 50})));
+       }},
       {"Detour", [](Path& on) { return on.degrade(fmt::format("delay = \"{}\"", ms(log_uniform(on.random, 1, 20)))); }},
       {"Reordering", [](Path& on) { return on.degrade("reorder = 0.3"); }},
       {"Stalls",
