@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <optional>
 #include <span>
 
@@ -98,6 +99,10 @@ inline double quantile(std::vector<double> values, double fraction) {
   const auto below = static_cast<size_t>(place);
   const double above = values[std::min(below + 1, values.size() - 1)];
   return values[below] + (above - values[below]) * (place - static_cast<double>(below));
+}
+
+inline double mean(std::span<const double> values) {
+  return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
 
 inline double median(std::vector<double> values) { return quantile(std::move(values), 0.5); }

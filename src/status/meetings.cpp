@@ -13,7 +13,9 @@ constexpr double kPeriodsShown = 4;
 constexpr int kMomentsOfADrawing = 256;
 // Every pair of sending jobs is compared, so one user's flood of files could otherwise hold up everybody's report.
 constexpr int kMaxJobsOfAUser = 256;
-constexpr size_t kMaxCompared = 300;
+// A pair is compared by all its samples, or by fewer in a folder with very many jobs.
+constexpr size_t kComparedInAll = 10'000'000;
+constexpr size_t kComparedAtLeast = 300;
 constexpr size_t kLeastCompared = 6;
 constexpr double kDeviations = 5;
 
@@ -41,30 +43,34 @@ bool is_sure(double likeness, size_t count) {
 enum class Relation : uint8_t { one_queue, slow_together, unknown, apart };
 
 /// The thresholds are from journal/status.md. `a` has the longer samples.
-Relation relate(const Samples& a, const Samples& b) {
-  std::vector<double> a_queues, b_queues;
-  double speeds = 0, tried = 0;
-  for (auto own = a.all.rbegin(); own != a.all.rend() && a_queues.size() < kMaxCompared; ++own, ++tried) {
+Relation relate(const Samples& a, const Samples& b, size_t most) {
+  std::vector<double> a_queues, b_queues, speeds;
+  double tried = 0;
+  for (auto own = a.all.rbegin(); own != a.all.rend() && speeds.size() < most; ++own, ++tried) {
     const std::optional<Sample> other = b.between(own->from, own->to);
     if (!other) continue;
     a_queues.push_back(own->queue);
     b_queues.push_back(other->queue);
-    speeds += own->rate / a.rate * other->rate / b.rate;
+    speeds.push_back(own->rate / a.rate * other->rate / b.rate);
   }
-  const auto count = static_cast<double>(a_queues.size());
+  const auto count = static_cast<double>(speeds.size());
   if (count < kLeastCompared) return Relation::unknown;
-  // The queues of separate links can have the same trends, but not the same steps. There, `speeds` averages 1.
-  double likeness = correlation(a_queues, b_queues) / 2;
+  // The queues of separate links can have the same trends, but not the same steps. There, `speed` averages 1.
+  const double of_trends = correlation(a_queues, b_queues);
   for (std::vector<double>* queues : {&a_queues, &b_queues}) {
     std::adjacent_difference(queues->begin(), queues->end(), queues->begin());
     queues->front() = 0;
   }
-  likeness += correlation(a_queues, b_queues) / 2;
-  speeds /= count;
-  if (is_sure(likeness, a_queues.size())) return Relation::one_queue;
-  if (speeds < 0.7 && (1 - speeds) * std::sqrt(count) > kDeviations) return Relation::slow_together;
+  const double of_steps = correlation(a_queues, b_queues);
+  const double likeness = std::midpoint(of_trends, of_steps), speed = mean(speeds);
+  if (of_steps > 0.3 && is_sure(likeness, speeds.size())) return Relation::one_queue;
+  // Separate jobs with similar periods can be slow in step for a while.
+  const std::span<const double> all(speeds);
+  const size_t third = all.size() / 3;
+  const bool lasts = std::max({mean(all.first(third)), mean(all.subspan(third, third)), mean(all.last(third))}) < 0.85;
+  if (speed < 0.7 && lasts && (1 - speed) * std::sqrt(count) > kDeviations) return Relation::slow_together;
   // Behind a policer there is no queue, and jobs that always send together have no faster times to compare with.
-  return count >= 30 && likeness < 0.3 && speeds > 0.85 && count < 0.9 * tried ? Relation::apart : Relation::unknown;
+  return count >= 30 && likeness < 0.3 && speed > 0.85 && count < 0.9 * tried ? Relation::apart : Relation::unknown;
 }
 
 struct Sender {
@@ -77,10 +83,10 @@ struct Sender {
 
 /// Whether a sender that never pauses is slower whenever the other sends. That shows even if its spans are longer than
 /// the other's bursts.
-bool gives_way(const Samples& steady, const Sending& other) {
+bool gives_way(const Samples& steady, const Sending& other, size_t most) {
   constexpr double kSlower = 0.9;
   std::vector<double> rates, others;
-  for (auto own = steady.all.rbegin(); own != steady.all.rend() && rates.size() < kMaxCompared; ++own) {
+  for (auto own = steady.all.rbegin(); own != steady.all.rend() && rates.size() < most; ++own) {
     if (own->to > other.end()) continue;
     rates.push_back(own->rate);
     others.push_back(other.between(own->from, own->to).busy);
@@ -94,12 +100,12 @@ bool gives_way(const Samples& steady, const Sending& other) {
 }
 
 // The mean over a wide job dilutes what its slowest hops meet, and those hops show nothing of what the others meet.
-Relation relate(const Sender& a, const Sender& b) {
-  if (a.all.length < b.all.length) return relate(b, a);
-  Relation relation = relate(a.all, b.all);
+Relation relate(const Sender& a, const Sender& b, size_t most) {
+  if (a.all.length < b.all.length) return relate(b, a, most);
+  Relation relation = relate(a.all, b.all, most);
   if (a.history.has_waiting_senders || b.history.has_waiting_senders)
-    relation = std::min(relation, relate(a.pace, b.pace));
-  if (relation > Relation::slow_together && !a.history.is_periodic && gives_way(a.pace, b.history.pace))
+    relation = std::min(relation, relate(a.pace, b.pace, most));
+  if (relation > Relation::slow_together && !a.history.is_periodic && gives_way(a.pace, b.history.pace, most))
     return Relation::slow_together;
   return relation;
 }
@@ -143,10 +149,11 @@ Sharing find_meetings(const std::vector<Job>& jobs) {
     if (count < kMaxJobsOfAUser) all[job].history = History(jobs[job]);
     if (!all[job].history.cuts.empty()) count += senders.try_emplace(job, all[job].history).second ? 1 : 0;
   }
+  const size_t most = std::max(kComparedAtLeast, kComparedInAll / (senders.size() * senders.size() + 1));
   std::map<Relation, std::set<std::pair<size_t, size_t>>> pairs;
   for (const auto& [a, one] : senders) {
     for (const auto& [b, other] : senders) {
-      if (b < a) pairs[relate(one, other)].insert({{a, b}, {b, a}});
+      if (b < a) pairs[relate(one, other, most)].insert({{a, b}, {b, a}});
     }
   }
   // Two jobs can be slow at the same times because each meets others. So a common queue counts first.
