@@ -45,6 +45,8 @@ groups:
         expr: >-
           (1 - taketurns:waiting:rate2m) - on (training_job, run) group_left
           1.06 * quantile by (training_job, run) (0.25, 1 - taketurns:waiting:rate2m) > 0.005
+          unless on (training_job, run) sum by (training_job, run) (rate(taketurns_rank_unawaited_collectives_total[2m]))
+          > 0.75 * sum by (training_job, run) (rate(taketurns_rank_collectives_total[2m]))
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -107,6 +107,7 @@ struct GroupActivity {
   std::vector<int> missed;
   bool has_aborted = false;  ///< This rank ended the group.
   bool is_excluded = false;  ///< The others have gone on without this rank, or may have.
+  bool is_outlived = false;  ///< It is closed, and a call has since begun and succeeded in another.
 };
 
 struct EndpointActivity {
@@ -121,6 +122,7 @@ struct EndpointActivity {
   Bytes received;
   uint64_t bursts = 0;
   uint64_t collectives = 0;
+  uint64_t unawaited = 0;  ///< Those that ended before the application had waited for them, or given a callback.
   uint64_t packets_rejected = 0;
   Duration time_lost{};
   Duration timer_lateness{};

@@ -142,8 +142,9 @@ std::vector<GroupActivity> Meter::current_groups() const {
   for (const Group& group : groups_) all.push_back(group.describe());
   for (auto closed = closed_groups_.rbegin(); closed != closed_groups_.rend(); ++closed) {
     const auto& [group, time] = *closed;
-    if (std::ranges::count(all, group.id, &GroupActivity::id) == 0)
-      all.emplace_back(group).since_success += clock_.now() - time;
+    if (std::ranges::count(all, group.id, &GroupActivity::id) > 0) continue;
+    all.emplace_back(group).since_success += clock_.now() - time;
+    all.back().is_outlived = last_recovery_ > time;
   }
   std::erase_if(all, [this](const GroupActivity& group) { return is_superseded(group); });
   return all;
@@ -198,6 +199,7 @@ EndpointActivity Meter::sample() {
                        .sampled = now,
                        .total = total_,
                        .collectives = collectives_,
+                       .unawaited = unawaited_,
                        .failure = failure_,
                        .failed = failed_,
                        .has_failed_call = has_failed_call_,

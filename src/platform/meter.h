@@ -83,6 +83,8 @@ class Meter {
   void remove_group(Groups::iterator group) noexcept;
   SegmentLog& waiting() { return waiting_; }
   void on_collective() { ++collectives_; }
+  /// See EndpointActivity::unawaited.
+  void on_unawaited_collective() { ++unawaited_; }
   /// A collective has succeeded that is too large for a heartbeat.
   void on_step(Time began, Bytes size) { last_step_ = {began, size}; }
   /// Whether the last of those began after that time, and was larger than that.
@@ -120,6 +122,7 @@ class Meter {
   TrafficCounts total_;
   uint64_t site_ = 0;
   uint64_t collectives_ = 0;
+  uint64_t unawaited_ = 0;
   std::pair<Time, Bytes> last_step_;
   std::map<uint64_t, Peer> peers_;
   Time window_turned_;

@@ -100,8 +100,9 @@ std::optional<Finding> find_death_before_a_stop(const Job& job) {
 bool has_let_down(const Rank& other, const Rank& rank) {
   return std::ranges::any_of(rank.groups, [&](const GroupActivity& group) {
     const GroupActivity* theirs = other.group(group.id);
-    return theirs != nullptr &&
-           (std::ranges::count(group.missed, theirs->rank) > 0 || (theirs->has_aborted && !group.has_aborted));
+    // A group that either has closed before going on with its work explains no later failure.
+    if (theirs == nullptr || group.is_outlived || (theirs->is_outlived && !rank.has_failed_call)) return false;
+    return std::ranges::count(group.missed, theirs->rank) > 0 || (theirs->has_aborted && !group.has_aborted);
   });
 }
 

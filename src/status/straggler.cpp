@@ -196,12 +196,26 @@ std::vector<Finding> stragglers_by(const Job& job, std::vector<Lateness> (*measu
   return {};
 }
 
+/// If they overlap the next step, a rank that is out of step with the others holds none of them up.
+bool awaits_its_collectives(const Job& job) {
+  constexpr double kMostUnawaited = 0.75;
+  double all = 0, unawaited = 0;
+  for (const Rank& rank : job.ranks) {
+    for (const EndpointActivity& endpoint : rank.snapshot->endpoints) {
+      all += static_cast<double>(endpoint.collectives);
+      unawaited += static_cast<double>(endpoint.unawaited);
+    }
+  }
+  return unawaited <= kMostUnawaited * all;
+}
+
 }  // namespace
 
 std::vector<Finding> find_stragglers(const Job& job) {
   if (std::ranges::all_of(job.ranks, [](const Rank& rank) { return rank.waiting.empty(); }))
     return stragglers_by(job, lateness_in_flows);
-  std::vector<Finding> found = stragglers_by(job, lateness_in_groups);
+  std::vector<Finding> found;
+  if (awaits_its_collectives(job)) found = stragglers_by(job, lateness_in_groups);
   return found.empty() && job.has_both_backends() ? stragglers_by(job, lateness_in_flows) : found;
 }
 

@@ -95,6 +95,7 @@ void each_field(Is<GroupActivity> auto& group, const auto& field) {
   field("missed", group.missed);
   field("has_aborted", group.has_aborted);
   field("is_excluded", group.is_excluded);
+  field("is_outlived", group.is_outlived);
 }
 
 void each_field(Is<EndpointActivity> auto& endpoint, const auto& field) {
@@ -109,6 +110,7 @@ void each_field(Is<EndpointActivity> auto& endpoint, const auto& field) {
   field("received", endpoint.received);
   field("bursts", endpoint.bursts);
   field("collectives", endpoint.collectives);
+  field("unawaited", endpoint.unawaited);
   field("timer_lateness", endpoint.timer_lateness);
   field("nics_down", endpoint.nics_down);
   field("expects_data", endpoint.expects_data);

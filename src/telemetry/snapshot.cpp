@@ -15,6 +15,7 @@ void add_counters(EndpointActivity& sum, const EndpointActivity& part) {
   sum.received += part.received;
   sum.bursts += part.bursts;
   sum.collectives += part.collectives;
+  sum.unawaited += part.unawaited;
   sum.packets_rejected += part.packets_rejected;
   sum.time_lost += part.time_lost;
   if (part.is_closed) return;

@@ -140,6 +140,15 @@ TEST(Generations, TheMeterForgetsTheLastOnesNumbersAndFailure) {
   EXPECT_EQ(sample.failure, "");
 }
 
+TEST(Stragglers, ARankThatCallsLateIsNoneIfNobodyWaitsForTheResults) {
+  std::vector<Snapshot> files = ModelledJob{.slow_rank = 1}.files();
+  for (Snapshot& file : files) file.endpoints[0].collectives = 400;
+  files[1].endpoints[0].unawaited = 400;
+  EXPECT_EQ(verdict(files), "straggler: rank 1 on h1");
+  for (Snapshot& file : files) file.endpoints[0].unawaited = 398;
+  EXPECT_EQ(verdict(files), "");
+}
+
 TEST(Nics, TheHostOnEveryBadPathIsNamed) {
   std::vector<Snapshot> slow = ModelledJob().files(), lossy = slow;
   for (const int sender : {0, 1}) {
@@ -271,6 +280,7 @@ rank_idle_seconds Time since it last had any.
 rank_bursts_total Bursts completed.
 rank_lost_seconds_total Time that bursts took beyond their time at the best rate.
 rank_collectives_total Collectives completed.
+rank_unawaited_collectives_total Those that the application did not have to wait for.
 rank_waiting_seconds_total Time in the operations of groups. A straggler has the least.
 rank_current_wait_seconds Age of the operation that it waits for now.
 rank_inactive_seconds Time since a call succeeded or data was delivered.
