@@ -132,12 +132,13 @@ void add_trial_command(CLI::App& program) {
   add_trial_hosts(command, *options);
   add_trial_terms(command, options->terms);
   command.callback([options, ports, key, json] {
+    options->job = read_job_settings();
+    options->launch.public_address = options->job.address;
     try {
       options->launch = trial::complete(options->launch);
     } catch (const Error& error) {
       throw CLI::ValidationError(status::printable(error.what()));
     }
-    options->job = read_job_settings();
     PortRange& range = options->job.settings.ports;
     range = ports->value_or(range);
     if (options->port == 0) options->port = range.first != 0 ? range.first : kTrialPort;

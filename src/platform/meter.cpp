@@ -100,7 +100,8 @@ void Meter::on_flow(Flow& flow, const FlowReading& reading) {
   flow.busy_streams += reading.change;
   flow.has_paused |= flow.busy_streams == 0;
   total_ += counts;
-  sending_.update(now, reading.change, reading.delivered, reading.queue, reading.is_overlapped);
+  tells_of_computing_ = reading.is_computing.has_value();
+  sending_.update(now, reading.change, reading.delivered, reading.queue, reading.is_computing == true);
 }
 
 void Meter::report(Flow& flow, const Address& address, PeerActivity peer) {

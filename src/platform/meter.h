@@ -58,8 +58,8 @@ class Meter {
     Bytes delivered;
     Bytes retransmitted;  ///< Since the flow began.
     Duration queue{};
-    bool is_overlapped = false;
-    Duration queue_back{};  ///< On the way of the acks.
+    std::optional<bool> is_computing;  ///< If the job says so.
+    Duration queue_back{};             ///< On the way of the acks.
     bool is_contested = false;
   };
 
@@ -84,7 +84,7 @@ class Meter {
   SegmentLog& waiting() { return waiting_; }
   void on_collective() { ++collectives_; }
   /// See EndpointActivity::unawaited.
-  void on_unawaited_collective() { ++unawaited_; }
+  void on_unawaited_collective() { unawaited_ += tells_of_computing_ ? 0 : 1; }
   /// A collective has succeeded that is too large for a heartbeat.
   void on_step(Time began, Bytes size) { last_step_ = {began, size}; }
   /// Whether the last of those began after that time, and was larger than that.
@@ -123,6 +123,7 @@ class Meter {
   uint64_t site_ = 0;
   uint64_t collectives_ = 0;
   uint64_t unawaited_ = 0;
+  bool tells_of_computing_ = false;
   std::pair<Time, Bytes> last_step_;
   std::map<uint64_t, Peer> peers_;
   Time window_turned_;

@@ -6,13 +6,12 @@
 namespace taketurns {
 
 void OutboundFlow::measure(int change, Bytes delivered) {
-  const std::optional<BurstProgress> burst = context_.bursts.progress(burst_part_);
   const PathEstimate path = udp_ ? udp_->control().path().estimate() : PathEstimate();
   context_.meter->on_flow(metered_, {.change = change,
                                      .delivered = delivered,
                                      .retransmitted = totals_.retransmitted,
                                      .queue = path.queueing,
-                                     .is_overlapped = burst && burst->overlapped,
+                                     .is_computing = context_.bursts.computing(),
                                      .queue_back = std::max(path.both_ways - path.queueing, Duration()),
                                      .is_contested = udp_ && udp_->control().status().guard == "competing"});
 }

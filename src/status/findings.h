@@ -1,7 +1,7 @@
 // What holds one job up. Each of these is a pure function of the job's snapshots.
 #pragma once
 
-#include "status/cluster.h"
+#include "status/meetings.h"
 
 namespace taketurns::status {
 
@@ -42,7 +42,7 @@ std::optional<Finding> find_failure(const Job& job);
 Stall find_stall(const Job& job);
 std::vector<Finding> find_stragglers(const Job& job);
 /// A link that the job shares with others may be slow or drop packets, so less is held against one path of such a job.
-std::vector<Finding> find_bad_nics(const Job& job, bool may_be_slowed);
+std::vector<Finding> find_bad_nics(const Job& job, const Traffic& traffic);
 
 /// Such as "rank 3 on gpu07", or "ranks 3, 4 and 5 on gpu07".
 std::string name_ranks(const Job& job, std::span<const size_t> ranks);

@@ -56,6 +56,7 @@ void merge_copies(std::vector<Snapshot>& snapshots) {
       whole.is_merged = true;
       whole.started = std::min(whole.started, plugin.started);
       whole.written = std::max(whole.written, plugin.written);
+      whole.nic_load.own = whole.nic_load.own + plugin.nic_load.own;
       whole.has_ended &= plugin.has_ended;
       std::ranges::move(plugin.endpoints, std::back_inserter(whole.endpoints));
       std::ranges::move(plugin.outside_waits, std::back_inserter(whole.outside_waits));

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "status/findings.h"
-#include "status/samples.h"
+#include "status/relation.h"
 
 namespace taketurns::status {
 namespace {
@@ -26,6 +26,8 @@ constexpr size_t kMaxFaultyHosts = 8;
 // A path leaves the site if its round trip is longer than the job's shortest by this factor, and by these seconds.
 constexpr double kFarFactor = 3;
 constexpr double kFarExcess = 0.003;
+// With headers and acks, a NIC carries at most this many times its job's payload.
+constexpr double kMaxTrafficOfItsOwn = 1.35;
 // A path that has competed with TCP for this part of its time has a neighbour.
 constexpr double kContestedPart = 0.5;
 
@@ -93,6 +95,19 @@ class Hosts {
       }
     }
     return weighted_quantile(rates, 0.9);
+  }
+
+  /// Whether the host's NIC carries much more than the job's ranks there do.
+  bool has_other_traffic(size_t host) const {
+    Rate own;
+    for (const size_t rank : ranks_on({host})) own = own + job_.ranks[rank].snapshot->nic_load.own;
+    return job_.ranks[host].snapshot->nic_load.busiest > own * kMaxTrafficOfItsOwn;
+  }
+
+  /// Whether what the two send meets one queue, which then lies beyond their own links.
+  bool share_a_queue(size_t host, size_t other, const History& history) const {
+    const Sending first({&job_.ranks[host]}, 1), second({&job_.ranks[other]}, 1);
+    return relate(Samples(history, first), Samples(history, second), SIZE_MAX) == Relation::one_queue;
   }
 
   std::string name(size_t host) const {
@@ -208,7 +223,8 @@ std::optional<size_t> slow_host(const std::vector<Path>& slow, std::span<const P
   return host;
 }
 
-std::vector<Finding> find_slow(const Job& job, const Hosts& hosts, const std::vector<Path>& paths) {
+std::vector<Finding> find_slow(const Job& job, const History& history, const Hosts& hosts,
+                               const std::vector<Path>& paths) {
   std::vector<Path> sorted = paths;
   std::ranges::sort(sorted, {}, &Path::rate);
   // The slow paths are those below the widest gap between two rates.
@@ -235,9 +251,14 @@ std::vector<Finding> find_slow(const Job& job, const Hosts& hosts, const std::ve
     if (fast_senders.insert(path.from).second) good_rates.push_back(hosts.good_rate(path.from));
   }
   std::vector<Finding> findings;
-  for (const std::vector<Path>& slow : by_common_host({sorted.begin(), sorted.end() - std::ssize(fast)})) {
+  const std::vector<std::vector<Path>> sets = by_common_host({sorted.begin(), sorted.end() - std::ssize(fast)});
+  for (const std::vector<Path>& slow : sets) {
     const std::optional<size_t> host = slow_host(slow, fast);
-    if (!host) continue;
+    if (!host || hosts.has_other_traffic(*host)) continue;
+    const auto shares_its_queue = [&](const std::vector<Path>& rest) {
+      const std::optional<size_t> other = slow_host(rest, fast);
+      return other && other != host && hosts.share_a_queue(*host, *other, history);
+    };
     const double limit = kMaxRatePart * median(others);
     std::vector<double> own(slow.size());
     std::ranges::transform(slow, own.begin(),
@@ -249,6 +270,7 @@ std::vector<Finding> find_slow(const Job& job, const Hosts& hosts, const std::ve
     };
     const double busy = std::ranges::max(slow, {}, &Path::busy).busy;
     if (median(own) > limit || busy < kMinBusyOfSlow || std::ranges::any_of(slow, is_fast_at_times)) continue;
+    if (std::ranges::any_of(sets, shares_its_queue)) continue;
     findings.push_back(blame(job, hosts, Kind::slow_nic, {*host},
                              fmt::format("is slow: it carries {}, and the job's others {}", rate_text(median(own)),
                                          rate_text(median(others)))));
@@ -276,13 +298,13 @@ std::vector<Finding> find_stated_slow(const Job& job, const Hosts& hosts, const 
 
 }  // namespace
 
-std::vector<Finding> find_bad_nics(const Job& job, bool may_be_slowed) {
+std::vector<Finding> find_bad_nics(const Job& job, const Traffic& traffic) {
   const Hosts hosts(job);
   std::vector<Finding> findings;
   for (const auto& [site, paths] : hosts.busy_paths()) {
-    std::ranges::move(find_lossy(job, hosts, paths, may_be_slowed ? 1 : 2), std::back_inserter(findings));
+    std::ranges::move(find_lossy(job, hosts, paths, traffic.may_be_slowed ? 1 : 2), std::back_inserter(findings));
     std::vector<Finding> slow = find_stated_slow(job, hosts, paths);
-    if (slow.empty() && !may_be_slowed) slow = find_slow(job, hosts, paths);
+    if (slow.empty() && !traffic.may_be_slowed) slow = find_slow(job, traffic.history, hosts, paths);
     std::ranges::move(slow, std::back_inserter(findings));
   }
   return findings;

@@ -118,7 +118,7 @@ Report analyze(std::span<const Snapshot> snapshots, Duration now) {
     if (stall.hang) findings.push_back(*stall.hang);
     if (stall.hang || !job.is_running()) continue;
     findings = find_stragglers(job);
-    std::ranges::move(find_bad_nics(job, report.sharing.traffic[index].may_be_slowed), std::back_inserter(findings));
+    std::ranges::move(find_bad_nics(job, report.sharing.traffic[index]), std::back_inserter(findings));
   }
   return report;
 }

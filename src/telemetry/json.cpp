@@ -140,6 +140,8 @@ void each_field(Is<Snapshot> auto& snapshot, const auto& field) {
   field("exit_code", snapshot.exit_code);
   field("endpoints", snapshot.endpoints);
   field("outside_waits", snapshot.outside_waits);
+  field("busiest_nic", snapshot.nic_load.busiest);
+  field("own_traffic", snapshot.nic_load.own);
 }
 
 /// Writes the text directly. A tree of values allocates as it is destroyed, which aborts a process without memory.

@@ -15,6 +15,7 @@
 #include "os/background_thread.h"
 #include "telemetry/identity.h"
 #include "telemetry/isolated_thread.h"
+#include "telemetry/nic_load.h"
 #include "telemetry/status_files.h"
 #include "telemetry/waits.h"
 
@@ -173,6 +174,8 @@ class Reporter {
     is_idle_ = std::exchange(moved_, moved) == moved;
     if (!is_idle_) last_moved_ = SteadyClock::now();
     snapshot.without_traffic = SteadyClock::now() - last_moved_;
+    add_counters(sum, snapshot.retired);
+    snapshot.nic_load = nic_load_.read(sum, SteadyClock::now());
     snapshot.process.rank = rank_of(snapshot);
     return snapshot;
   }
@@ -194,6 +197,7 @@ class Reporter {
 
   // Only the thread uses these.
   std::optional<IsolatedThread> writer_;
+  NicLoadMeter nic_load_;
   std::optional<Bytes> moved_;
   Time last_moved_;
   bool is_idle_ = false;

@@ -31,6 +31,12 @@ struct RanksWait {
   Duration length{};
 };
 
+/// Over the last 10 to 20 s, each in its busier direction.
+struct NicLoad {
+  Rate busiest;  ///< The host's busiest NIC, with all its traffic.
+  Rate own;      ///< This process's payload.
+};
+
 struct Snapshot {
   ProcessIdentity process;
   Duration started{};  ///< These two are Unix times, by the process's own clock.
@@ -42,6 +48,7 @@ struct Snapshot {
   EndpointActivity retired;
   std::vector<EndpointActivity> endpoints;
   std::vector<RanksWait> outside_waits;
+  NicLoad nic_load;
   Duration without_traffic = kForever;  ///< How long ago it last delivered or received, to within kIdleInterval.
   /// It was made of two files, since the process has groups, and also the NCCL plugin with its own copy of this code.
   bool is_merged = false;

@@ -12,8 +12,10 @@ namespace taketurns::trial {
 struct Launch {
   std::vector<std::string> hosts;  ///< All of them, or only the first.
   int count = 0;
-  std::optional<int> rank;    ///< If only the first is listed, the others need none.
-  bool has_launcher = false;  ///< One command has started all the hosts, and merges their output.
+  std::optional<int> rank;                ///< If only the first is listed, the others need none.
+  int task = 0;                           ///< A launcher's number for it, which orders the ring.
+  std::optional<Address> public_address;  ///< This host's, if it states one.
+  bool has_launcher = false;              ///< One command has started all the hosts, and merges their output.
 
   bool lists_all() const { return std::ssize(hosts) == count; }
 };

@@ -5,14 +5,14 @@
 
 #include <algorithm>
 #include <map>
+#include <thread>
 
-#include "base/host_and_port.h"
 #include "base/wildcard.h"
+#include "membership/knowledge.h"
 #include "sockets/host_nics.h"
-#include "sockets/route.h"
-#include "sockets/socket_address.h"
 #include "status/cluster.h"
 #include "telemetry/identity.h"
+#include "trial/addresses.h"
 #include "trial/tcp_links.h"
 #include "trial/waiting.h"
 
@@ -23,53 +23,25 @@ namespace {
 struct Card {
   int rank = -1;
   int other_place = -1;  // As other_own_place().
+  int task = 0;
   Host host;
   std::map<std::string, std::string> terms;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, rank, other_place, host.name, host.address, host.member, host.tcp,
-                                   host.has_spare_nics, terms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, rank, other_place, task, host.name, host.address, host.meeting_address,
+                                   host.meeting_port, host.public_address, host.tcp, host.has_spare_nics, terms)
 
-constexpr std::string_view kMeetingName = "trial";
-
-Address first_address(const Options& options) {
-  return Address::resolve(with_port(options.launch.hosts.front(), options.port));
-}
-
-std::string host_text(const Address& address) { return HostAndPort(to_string(address.with_port(1))).host; }
-
-std::string own_address(const Options& options) {
-  const Launch& launch = options.launch;
-  if (launch.rank && *launch.rank < std::ssize(launch.hosts)) return launch.hosts[*launch.rank];
-  const std::optional<HostRoute> route = find_route(first_address(options));
-  if (!route) throw Error(ErrorCode::system, "this host has no route to " + launch.hosts.front());
-  return host_text(route->source);
-}
-
-/// A launcher's names often lead to another network than the one that jobs are told to use.
-std::string address_for_jobs(const std::string& listed) {
-  const std::vector<std::string> names = chosen_interfaces({}, Address());
-  const Address own = Address::resolve(with_port(listed, 1));
-  std::vector<Address> chosen;
-  for (const std::string& name : names) {
-    for (const auto& [interface, address] : interface_addresses()) {
-      if (interface == name) chosen.push_back(address);
-    }
-  }
-  if (chosen.empty() || std::ranges::count(chosen, own.host, &Address::host) > 0) return listed;
-  // A public address is on no interface, and leads to the one that the route takes.
-  const std::optional<HostRoute> route = is_on_this_host(own) ? std::nullopt : find_route(own);
-  if (route && std::ranges::count(chosen, route->source.host, &Address::host) > 0) return listed;
-  return host_text(std::ranges::min(chosen, {}, [&](const Address& each) {
-    return std::pair(is_link_local(each), each.is_ipv4() != own.is_ipv4());
-  }));
-}
+constexpr std::string_view kFirstHost = "the first host of a trial";
+constexpr Duration kTimeOfASearch = std::chrono::seconds(2);
+constexpr Duration kTimeBetweenLookups = std::chrono::milliseconds(500);
 
 std::map<std::string, std::string> terms_of(const Options& options) {
   const Terms& terms = options.terms;
   const auto unless_zero = [](int64_t value, std::string_view unit = "") {
     return value == 0 ? "none" : fmt::format("{}{}", value, unit);
   };
-  return {{"list of hosts", status::printable(fmt::to_string(fmt::join(options.launch.hosts, ",")))},
+  // Each site may know the first host by another address.
+  const std::string hosts = options.launch.lists_all() ? fmt::to_string(fmt::join(options.launch.hosts, ",")) : "none";
+  return {{"list of hosts", status::printable(hosts)},
           {"--count", unless_zero(options.launch.count)},
           {"--jobs", unless_zero(terms.jobs)},
           {"--size", unless_zero(terms.size.count(), "B")},
@@ -81,43 +53,38 @@ std::map<std::string, std::string> terms_of(const Options& options) {
           {"--connections", unless_zero(terms.connections)}};
 }
 
-Card own_card(const Options& options, const GroupEndpoint& endpoint) {
-  const std::string listed = own_address(options);
-  const std::string address = address_for_jobs(listed);
-  const std::string own = options.launch.lists_all() ? listed : telemetry::identify_process().host;
-  const std::string name = own == address ? address : fmt::format("{} ({})", own, address);
-  return {options.launch.rank.value_or(-1),
-          other_own_place(options.launch).value_or(-1),
-          {status::printable(name), address, with_port(listed, endpoint.address().port), default_congestion_control(),
-           chosen_interfaces({}, Address()).size() > 1},
+Card own_card(const Options& options, const GroupEndpoint& endpoint, const Address& seen) {
+  const Launch& launch = options.launch;
+  const std::string meeting = meeting_address(options, seen);
+  const std::string address = address_for_jobs(meeting);
+  const std::string listed = listed_name(launch).value_or(meeting);
+  const std::string own = launch.lists_all() ? listed : telemetry::identify_process().host;
+  const std::string where = address == meeting ? listed : address;
+  return {launch.rank.value_or(-1),
+          other_own_place(launch).value_or(-1),
+          launch.task,
+          {.name = status::printable(own == where ? where : fmt::format("{} ({})", own, where)),
+           .address = address,
+           .meeting_address = meeting,
+           .meeting_port = endpoint.address().port,
+           .public_address = options.job.address ? host_text(*options.job.address) : "",
+           .tcp = default_congestion_control(),
+           .has_spare_nics = chosen_interfaces({}, Address()).size() > 1},
           terms_of(options)};
 }
 
 std::string advice_for_silence(const Options& options) {
-  return "Start the trial on every host, with the same key, and let UDP pass between them." +
+  return "Start this release's trial on every host, with the same key, and let UDP pass between them." +
          (options.key_advice.empty() ? "" : " " + options.key_advice);
 }
 
-GroupEndpointOptions endpoint_options(const Options& options, const std::string& address) {
-  // A host's own name often stands for a loopback address there, and a cloud's public address is on no interface.
-  const std::string text = with_port(address, 1);
-  const Address own = Address::resolve(text).with_port(0);
-  const Address any = own.is_ipv4() ? Address::ipv4(0, 0) : Address();
-  const bool is_usable = is_on_this_host(own) && (!is_loopback(own) || HostAndPort(text).address);
-  GroupEndpointOptions place{{.listen = is_usable ? own : any,
-                              .key = options.key.derive(kMeetingName),
-                              .settings = options.job.settings,
-                              .lanes = options.job.lanes},
-                             options.job.shards};
-  place.settings.shared_memory = false;
-  place.settings.ports.endpoints = 2 * (options.terms.jobs + 1);
-  return place;
+Error failure_to_meet(const Error& cause, const Options& options) {
+  return {cause.code(), fmt::format("the {} hosts could not meet: {}. {}", options.launch.count, cause.what(),
+                                    advice_for_silence(options))};
 }
 
 GroupEndpoint open_endpoint(const Options& options) {
-  GroupEndpointOptions place = endpoint_options(options, own_address(options));
-  if (options.launch.rank == 0) place.listen.port = options.port;
-  place.lanes = place.shards = place.settings.paths = 1;
+  const GroupEndpointOptions place = place_of_meeting(options);
   try {
     return GroupEndpoint(place);
   } catch (const Error& error) {
@@ -128,23 +95,66 @@ GroupEndpoint open_endpoint(const Options& options) {
   }
 }
 
-Group assemble(const GroupEndpoint& endpoint, const Options& options) {
-  // The others wait a little longer than the first host, which can tell them who is absent.
-  const GroupOptions place{.name = std::string(kMeetingName),
-                           .timeout = options.timeout + options.silence,
-                           .silence = options.silence,
-                           .member_names = {with_port(options.launch.hosts.front(), options.port)}};
-  const ChangeOptions growth{.newcomers = options.launch.count - 1, .patience = options.timeout};
-  std::optional<Group> alone;
-  if (options.launch.rank == 0) alone.emplace(endpoint, place);
-  NextGroup next = alone ? alone->begin_change(growth) : Group::begin_join(endpoint, place);
+/// Its name need not resolve yet, and may have addresses that lead nowhere.
+Sighting find_first(const GroupEndpoint& endpoint, const Options& options) {
+  const std::string first = with_port(options.launch.hosts.front(), options.port);
+  const Time deadline = std::chrono::steady_clock::now() + options.timeout + options.silence;
+  std::string cause;
+  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(kWatchInterval)) {
+    check_interruption(options);
+    std::vector<Address> candidates;
+    try {
+      candidates = Address::resolve_all(first);
+    } catch (const Error& error) {
+      cause = error.what();
+      std::this_thread::sleep_for(kTimeBetweenLookups);
+      continue;
+    }
+    if (const std::optional<Sighting> found = endpoint.locate(kFirstHost, candidates, kTimeOfASearch)) return *found;
+    cause = first + " does not answer, or has another key";
+  }
+  throw failure_to_meet({ErrorCode::deadline, cause}, options);
+}
+
+Group await(NextGroup next, const Options& options) {
   while (!next.operation().wait_for(kWatchInterval)) check_interruption(options);
   try {
     return next.get();
   } catch (const Error& error) {
-    throw Error(error.code(), fmt::format("the {} hosts could not meet: {}. {}", options.launch.count, error.what(),
-                                          advice_for_silence(options)));
+    throw failure_to_meet(error, options);
   }
+}
+
+/// Grows the group until it has all hosts, or the first host's time is up. One change may not do, since it takes only
+/// so many, and may count a host that has since been stopped.
+Group assemble(const GroupEndpoint& endpoint, const Options& options, const std::optional<Sighting>& first) {
+  const Time deadline = std::chrono::steady_clock::now() + options.timeout;
+  // The others wait a little longer than the first host, which can tell them who is absent.
+  const GroupOptions place{
+      .name = "trial",
+      .timeout = options.timeout + options.silence,
+      .silence = options.silence,
+      .member_names = {first ? to_string(first->address) : with_port(options.launch.hosts.front(), options.port)},
+      .public_host = first ? options.job.address : std::nullopt,
+      .anchor = 0};
+  Group group = first ? await(Group::begin_join(endpoint, place), options) : Group(endpoint, place);
+  while (group.size() < options.launch.count) {
+    Duration left = deadline - std::chrono::steady_clock::now();
+    finish(group, group.broadcast(std::as_writable_bytes(std::span(&left, 1)), 0), options);
+    if (left <= Duration()) break;
+    const int missing = std::min(options.launch.count - group.size(), collective::kMaxNewcomers);
+    group = await(group.begin_change({.newcomers = missing, .patience = left}), options);
+  }
+  return group;
+}
+
+/// Where another host has found this one. The first host asks the others.
+Address own_sighting(Group& group, const std::optional<Sighting>& first, const Options& options) {
+  const Address own = first ? first->address : loopback_like(Address::ipv4(0, 0));
+  std::vector<Address> all(group.size());
+  const std::vector<Output> outputs = split_evenly(std::as_writable_bytes(std::span(all)), group.size());
+  finish(group, group.all_gather(std::as_bytes(std::span(&own, 1)), outputs), options);
+  return first ? first->seen_as : std::ranges::min(all, {}, is_loopback);
 }
 
 std::vector<Card> exchange_cards(Group& group, const Card& own, const Options& options) {
@@ -162,7 +172,11 @@ std::vector<Card> exchange_cards(Group& group, const Card& own, const Options& o
   gather(std::as_bytes(std::span(mine)), outputs);
   std::vector<Card> cards;
   cards.reserve(all.size());
-  for (const std::vector<uint8_t>& each : all) cards.push_back(nlohmann::json::from_cbor(each));
+  try {
+    for (const std::vector<uint8_t>& each : all) cards.push_back(nlohmann::json::from_cbor(each));
+  } catch (const nlohmann::json::exception&) {
+    throw Error(ErrorCode::incompatible, "the hosts run different releases");
+  }
   return cards;
 }
 
@@ -185,7 +199,7 @@ std::vector<std::optional<int>> seat(const std::vector<Card>& cards, int count) 
   for (int index = 0; index < std::ssize(cards); ++index) {
     const Card& card = cards[index];
     if (card.rank < 0) {
-      unranked.emplace(Address::resolve(with_port(card.host.address, 1)), index);
+      unranked.emplace(Address::of_host(card.host.address), index);
     } else if (std::exchange(seats.at(card.rank), index)) {
       throw Error(ErrorCode::incompatible, fmt::format("two hosts have rank {}; one is {}", card.rank, card.host.name));
     }
@@ -199,6 +213,16 @@ void check_place(const Card& card, const Launch& launch) {
   throw Error(ErrorCode::invalid_argument,
               fmt::format("the host with rank {} is {}, which has place {} in the list", card.rank,
                           status::printable(launch.hosts.at(card.other_place)), card.other_place));
+}
+
+// Taketurns would sum within that host first, and TCP's ring would not. If all are on one host, no network is measured.
+void check_each_comes_once(const std::vector<Card>& cards) {
+  std::map<std::string, int> counts;
+  for (const Card& card : cards) ++counts[card.host.member(card.host.address, 0)];
+  for (const Card& card : cards) {
+    if (counts.size() > 1 && counts[card.host.member(card.host.address, 0)] > 1)
+      throw Error(ErrorCode::invalid_argument, card.host.name + " takes part twice; start the trial once on each host");
+  }
 }
 
 Error absence(const std::vector<Card>& cards, const std::vector<std::optional<int>>& seats, const Options& options) {
@@ -215,26 +239,28 @@ Error absence(const std::vector<Card>& cards, const std::vector<std::optional<in
 
 }  // namespace
 
-GroupEndpointOptions place_of_jobs(const Options& options, const std::string& address) {
-  GroupEndpointOptions place = endpoint_options(options, address);
-  if (chosen_interfaces({}, Address()).empty()) return place;
-  if (const Address own = Address::resolve(with_port(address, 1)); !is_on_this_host(own)) {
-    if (const std::optional<HostRoute> route = find_route(own)) place.listen = route->source;
-  }
-  if (!is_wildcard(place.listen)) place.interfaces = host_text(place.listen);
-  return place;
+std::string Host::member(const std::string& at, uint16_t port) const {
+  return (public_address.empty() ? "" : public_address + "=") + with_port(at, port);
 }
 
 Meeting meet(const Options& options) {
   const GroupEndpoint endpoint = open_endpoint(options);
-  const Card own = own_card(options, endpoint);
-  Meeting meeting{assemble(endpoint, options)};
+  std::optional<Sighting> first;
+  if (options.launch.rank == 0) {
+    endpoint.answer_to(kFirstHost);
+  } else {
+    first = find_first(endpoint, options);
+  }
+  Meeting meeting{assemble(endpoint, options, first)};
+  const Card own = own_card(options, endpoint, own_sighting(meeting.group, first, options));
   const std::vector<Card> cards = exchange_cards(meeting.group, own, options);
   check_terms(cards);
-  const std::vector<std::optional<int>> seats = seat(cards, options.launch.count);
+  std::vector<std::optional<int>> seats = seat(cards, options.launch.count);
   if (cards.size() < seats.size()) throw absence(cards, seats, options);
+  for (const std::optional<int> index : seats) check_place(cards[*index], options.launch);
+  check_each_comes_once(cards);
+  std::ranges::stable_sort(seats, {}, [&](const std::optional<int>& index) { return cards[*index].task; });
   for (const std::optional<int> index : seats) {
-    check_place(cards[*index], options.launch);
     if (index == meeting.group.rank()) meeting.rank = std::ssize(meeting.hosts);
     meeting.hosts.push_back(cards[*index].host);
   }

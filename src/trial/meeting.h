@@ -6,10 +6,16 @@
 
 namespace taketurns::trial {
 
+/// Its addresses are numeric, so that all contenders use the same.
 struct Host {
-  std::string name;             ///< It is safe to print.
-  std::string address;          ///< Where its jobs play: a name or a number, with no port.
-  std::string member;           ///< Where it meets the others, with the port.
+  /// How a group lists its endpoint at one of its own addresses.
+  std::string member(const std::string& at, uint16_t port) const;
+
+  std::string name;     ///< It is safe to print.
+  std::string address;  ///< Where its jobs play.
+  std::string meeting_address;
+  uint16_t meeting_port = 0;
+  std::string public_address;   ///< The stated one, if any.
   std::string tcp;              ///< Its default congestion control.
   bool has_spare_nics = false;  ///< TAKETURNS_INTERFACE lists several.
 };
@@ -19,9 +25,6 @@ struct Meeting {
   std::vector<Host> hosts;
   int rank = 0;  ///< Among `hosts`.
 };
-
-/// The options of a job's endpoint at this host's Host::address, on any free port. It uses only one NIC, as TCP does.
-GroupEndpointOptions place_of_jobs(const Options& options, const std::string& address);
 
 /// Returns once all the hosts have come with the same terms. Otherwise it throws the same on all that have come.
 Meeting meet(const Options& options);

@@ -62,8 +62,10 @@ Plan make_plan(const Terms& terms, const Path& path, const std::vector<Contender
   Duration overrun{};
   for (const Contender& each : contenders)
     overrun += plan.compute + (plan.jobs + 1) * burst_of(each) + kRoundTripsOfATurn * path.round_trip;
+  // Jobs that overload the path may have only just begun the bursts before those.
+  if (plan.jobs * burst > plan.compute + burst) overrun += std::ssize(contenders) * plan.jobs * burst;
   const auto turn_with = [&](int rounds) { return (terms.duration / rounds - overrun) / std::ssize(contenders); };
-  const Duration iteration = plan.compute + burst;
+  const Duration iteration = std::max(plan.compute + burst, plan.jobs * burst);
   if (plan.rounds == 0 && turn_with(4) >= kIterationsForFourRounds * (plan.compute + burst_of(slowest)))
     plan.rounds = 4;
   if (plan.rounds == 0) plan.rounds = turn_with(3) >= kIterationsForThreeRounds * iteration ? 3 : 2;

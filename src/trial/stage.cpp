@@ -57,7 +57,8 @@ Stage::Stage(Team& team, TcpLinks& tcp, const Contender& contender, int jobs) : 
   std::vector<TcpLink> links = tcp.connect(jobs * contender.connections, contender.congestion);
   for (auto next = std::make_move_iterator(links.begin()); next.base() != links.end(); next += contender.connections) {
     std::vector<TcpLink> own(next, next + contender.connections);
-    transports_.push_back(std::make_unique<TcpRing>(std::move(own), team.rank(), team.names()));
+    transports_.push_back(
+        std::make_unique<TcpRing>(std::move(own), team.rank(), team.names(), 3 * team.options().silence));
   }
 }
 
@@ -72,8 +73,9 @@ void Stage::open_groups(Policy policy, int jobs) {
   std::vector<Operation> joins;
   for (int job = 0; job < jobs; ++job) {
     std::vector<std::string> members(hosts.size());
-    std::ranges::transform(team_.hosts(), hosts, members.begin(),
-                           [job](const Host& host, const auto& ports) { return with_port(host.address, ports[job]); });
+    std::ranges::transform(team_.hosts(), hosts, members.begin(), [job](const Host& host, const auto& ports) {
+      return host.member(host.address, ports[job]);
+    });
     GroupOptions options = group_of(members, team_.rank(), team_.options());
     // The team notices a lost host, and can name it.
     options.trust_closed_ports = false;
@@ -89,9 +91,8 @@ void Stage::open_groups(Policy policy, int jobs) {
   for (Group& group : groups) transports_.push_back(std::make_unique<GroupTransport>(std::move(group)));
 }
 
-Duration Stage::run_jobs(const std::function<void(size_t, const std::stop_token&)>& body, Duration limit) {
+Duration Stage::run_jobs(const std::function<void(size_t, const std::stop_token&)>& body) {
   Time watched = std::chrono::steady_clock::now();
-  const Time deadline = watched + limit;
   Duration paused{};
   std::stop_source stop;
   std::list<std::future<void>> running;
@@ -107,10 +108,7 @@ Duration Stage::run_jobs(const std::function<void(size_t, const std::stop_token&
       const Time now = std::chrono::steady_clock::now();
       if (const Duration late = now - std::exchange(watched, now) - kWatchInterval; late > kLeastPause) paused += late;
       team_.watch();
-      reading("over " + name_, [&] {
-        running.remove_if(has_succeeded);
-        if (now > deadline) throw Error(ErrorCode::deadline, "a sum has stalled");
-      });
+      reading("over " + name_, [&] { running.remove_if(has_succeeded); });
     }
   } catch (const Error& error) {
     stop.request_stop();
@@ -129,8 +127,7 @@ Run Stage::play(const Load& load) {
   const Usage before = read_usage();
   const Time start = std::chrono::steady_clock::now();
   const Duration paused =
-      run_jobs([&](size_t job, const std::stop_token& stop) { jobs[job].play(*transports_[job], start, stop); },
-               2 * (load.length + load.compute) + 3 * team_.options().silence);
+      run_jobs([&](size_t job, const std::stop_token& stop) { jobs[job].play(*transports_[job], start, stop); });
   Usage usage = usage_since(before);
   usage.paused = to_seconds(paused);
 

@@ -19,7 +19,7 @@ class Stage {
  private:
   void open_groups(Policy policy, int jobs);
   /// Gives each job a thread, and watches the team until all have returned. Returns Usage::paused.
-  Duration run_jobs(const std::function<void(size_t job, const std::stop_token&)>& body, Duration limit);
+  Duration run_jobs(const std::function<void(size_t job, const std::stop_token&)>& body);
 
   Team& team_;
   std::string name_;

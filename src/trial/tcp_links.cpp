@@ -56,12 +56,11 @@ std::string default_congestion_control() {
 
 TcpLinks::TcpLinks(Team& team)
     : team_(team), local_(team.place().listen), listener_(socket_within(local_, team.options().job.settings.ports)) {
-  const Host& previous = team.hosts()[(team.rank() + team.size() - 1) % team.size()];
-  treat_alike(listener_, Address::resolve(with_port(previous.address, 1)));
+  treat_alike(listener_, team.way_to((team.rank() + team.size() - 1) % team.size()));
   checked(listen(listener_.get(), kMaxCallers), "cannot listen for TCP");
   const auto ports = team.gather<uint16_t>({local_address(listener_.get()).port});
   const int next = (team.rank() + 1) % team.size();
-  next_ = Address::resolve(with_port(team.hosts()[next].address, ports[next].front()));
+  next_ = team.way_to(next).with_port(ports[next].front());
   // The groups' own TCP connections need ports of the range too.
   const PortRange& range = team.options().job.settings.ports;
   room_ =

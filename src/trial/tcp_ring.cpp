@@ -33,14 +33,15 @@ void add_numbers(const uint32_t* __restrict from, uint32_t* __restrict to, size_
 
 }  // namespace
 
-TcpRing::TcpRing(std::vector<TcpLink> links, int rank, const std::vector<std::string>& hosts)
+TcpRing::TcpRing(std::vector<TcpLink> links, int rank, const std::vector<std::string>& hosts, Duration patience)
     : links_(std::move(links)),
       arrivals_(links_.size(), std::vector<uint32_t>(kArrivalNumbers)),
       rank_(rank),
       hosts_(hosts.size()),
+      patience_(patience),
+      previous_(hosts[(rank_ + hosts_ - 1) % hosts_]),
       cannot_send_(fmt::format("TCP to {} has been cut, perhaps by a firewall", hosts[(rank_ + 1) % hosts_])),
-      cannot_receive_(
-          fmt::format("TCP from {} has been cut, perhaps by a firewall", hosts[(rank_ + hosts_ - 1) % hosts_])) {}
+      cannot_receive_(fmt::format("TCP from {} has been cut, perhaps by a firewall", previous_)) {}
 
 void TcpRing::all_reduce(std::span<uint32_t> numbers) {
   const auto reduce = [&](size_t link) {
@@ -83,7 +84,8 @@ void TcpRing::reduce_part(size_t link, std::span<uint32_t> numbers) {
 
   size_t sent = 0;
   size_t received = 0;
-  size_t ready = 0;  // What has been received, less any part of a number that is still to be added.
+  Duration waited{};  // It counts whole polls, so a pause of this process adds nothing.
+  size_t ready = 0;   // What has been received, less any part of a number that is still to be added.
   while ((sent < total || received < total) && !is_aborted_) {
     const size_t before = sent + received;
     const size_t sendable = std::min({ready + block - sent, total - sent, block - sent % block});
@@ -100,11 +102,18 @@ void TcpRing::reduce_part(size_t link, std::span<uint32_t> numbers) {
       ready = adds ? ready + whole * kNumberSize : received;
       if (ready < received) arrivals.front() = arrivals[whole];
     }
-    if (sent + received > before) continue;
+    if (sent + received > before) {
+      waited = {};
+      continue;
+    }
+    if (waited > patience_) {
+      throw Error(ErrorCode::deadline,
+                  fmt::format("a sum has stalled: nothing has come from {} for {}", previous_, to_string(patience_)));
+    }
     // What has been sent may never arrive, so that socket's errors count also while there is nothing to send yet.
     const auto awaited = static_cast<int16_t>(sendable > 0 ? POLLOUT : 0);
     std::array<pollfd, 2> ends{{{sent < total ? out : -1, awaited, 0}, {received < total ? in : -1, POLLIN, 0}}};
-    poll(ends.data(), ends.size(), kWatchInterval / std::chrono::milliseconds(1));
+    if (poll(ends.data(), ends.size(), kWatchInterval / std::chrono::milliseconds(1)) == 0) waited += kWatchInterval;
     if ((ends[0].revents & POLLERR) != 0) bytes_moved(send(out, "", 0, MSG_NOSIGNAL), cannot_send_);
   }
 }

@@ -13,10 +13,14 @@ namespace {
 
 /// A job may notice another host's end this much sooner than the team learns why.
 constexpr Duration kTimeForNews = std::chrono::milliseconds(2500);
+constexpr Duration kTimeToFindANeighbour = std::chrono::seconds(2);
+
+std::string name_of_host(int rank) { return fmt::format("host {} of a trial", rank); }
 
 Group group_in_order(const Meeting& meeting, const Options& options) {
   std::vector<std::string> members(meeting.hosts.size());
-  std::ranges::transform(meeting.hosts, members.begin(), &Host::member);
+  std::ranges::transform(meeting.hosts, members.begin(),
+                         [](const Host& host) { return host.member(host.meeting_address, host.meeting_port); });
   return {meeting.group.endpoint(), group_of(members, meeting.rank, options)};
 }
 
@@ -32,6 +36,7 @@ GroupOptions group_of(std::vector<std::string> members, int rank, const Options&
 
 Team::Team(const Options& options, Meeting meeting)
     : options_(options), hosts_(meeting.hosts), group_(group_in_order(meeting, options)) {
+  group_.endpoint().answer_to(name_of_host(rank()));
   random_ = Random(gather<uint64_t>({std::random_device()()}).front().front());
 }
 
@@ -39,6 +44,19 @@ std::vector<std::string> Team::names() const {
   std::vector<std::string> all(hosts_.size());
   std::ranges::transform(hosts_, all.begin(), &Host::name);
   return all;
+}
+
+Address Team::way_to(int other) const {
+  const Host& host = hosts_[other];
+  const Address own = Address::of_host(host.address);
+  if (host.public_address.empty()) return own;
+  // The team's own endpoint would reach that host by the way that it knows, whichever address it was given.
+  GroupEndpointOptions searcher = place();
+  searcher.lanes = searcher.shards = searcher.settings.paths = 1;
+  const bool is_near = GroupEndpoint(searcher)
+                           .locate(name_of_host(other), {own.with_port(host.meeting_port)}, kTimeToFindANeighbour)
+                           .has_value();
+  return is_near ? own : Address::of_host(host.public_address);
 }
 
 void Team::barrier() { await(group_.barrier()); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "trial/addresses.h"
 #include "trial/meeting.h"
 
 namespace taketurns::trial {
@@ -17,6 +18,9 @@ class Team {
   int size() const { return group_.size(); }
   /// For an endpoint of a job's.
   GroupEndpointOptions place() const { return place_of_jobs(options_, hosts_[rank()].address); }
+
+  /// The address at which this host's jobs reach another's, with no port. Like a group, it prefers the private one.
+  Address way_to(int other) const;
 
   void barrier();
   /// Returns each host's values, by rank. All must give equally many.

@@ -14,7 +14,7 @@ with taketurns.Group(endpoint, rank, members, name="first") as first:
     if rank == 2 and not control:
         spare = first.receive(array("f", [0]), 0, wait=False)
     first.barrier()
-    while rank == 2 and not control and not spare.done():
+    while rank == 2 and not control and not spare.done:
         time.sleep(0.05)
 for step in range(30):
     time.sleep(0.1)

@@ -172,6 +172,40 @@ def test_the_contenders_alternate_and_a_pause_spoils_its_round(hosts):
     assert max(run["hosts"][1]["paused"] for run in runs) > 1.9
 
 
+def test_slurms_tasks_give_the_order_although_its_list_is_sorted(hosts):
+    variables = "SLURM_NODEID={} SLURM_PROCID={} SLURM_NTASKS=3 SLURM_STEP_NODELIST=gpu[08-10]"
+    first, *others = (
+        trial(host, *QUICK, "--json", under=("env", *variables.format(node, task).split()))
+        for node, (host, task) in enumerate(zip(hosts, (2, 0, 1), strict=True))
+    )
+    assert json.loads(succeeds(first))["hosts"] == ["gpu09", "gpu10", "gpu08"]
+    assert report_of(others) == ""
+
+
+def test_hosts_with_public_addresses_use_their_private_ones_within_a_site(world, hosts):
+    """The first two are at one site, whose NAT does not loop back."""
+    near = "ip saddr 10.0.1.0-10.0.2.255 ip daddr 10.0.1.0-10.0.2.255"
+    world.router.filter("prerouting", [f"ip daddr 192.0.2.{n} dnat to 10.0.{n}.2" for n in (1, 2, 3)], "nat")
+    translations = [f"ip saddr 10.0.{n}.2 snat to 192.0.2.{n}" for n in (1, 2, 3)]
+    world.router.filter("postrouting", [f"{near} accept", *translations], "nat")
+    world.router.filter("forward", [f"{near} ct status dnat drop", f"{near} accept", "ct status dnat accept", "drop"])
+    processes = []
+    for n, (host, first) in enumerate(zip(hosts, ("10.0.1.2", "10.0.1.2", "192.0.2.1"), strict=True), 1):
+        variables = (f"TAKETURNS_ADDRESS=192.0.2.{n}", f"RANK={n - 1}", "WORLD_SIZE=3", f"MASTER_ADDR={first}")
+        processes.append(trial(host, *QUICK, under=("env", *variables)))
+    assert "Every sum was right" in report_of(processes)
+
+
+def test_stated_sites_do_not_change_the_sums_of_only_one_contender(hosts):
+    """By sites, the first host would send to the third too. A ring sends only to the next."""
+    count = count_packets(hosts[0], "ip daddr 10.0.2.2 ip length > 1000", "ip daddr 10.0.3.2 ip length > 1000")
+    options = ("--hosts", "10.0.[1-3].2", "--size", "1MB", "--compute", "40ms", "--jobs", "1", *QUICK[4:])
+    sites = ("paris", "oslo", "paris")
+    report_of([trial(h, *options, under=("env", f"TAKETURNS_SITE={s}")) for h, s in zip(hosts, sites, strict=True)])
+    to_next, to_previous = count()
+    assert to_previous < to_next / 10
+
+
 def test_it_works_over_ipv6(world):
     host = world.host()
     options = ("--hosts", "::1,::1", *QUICK)

@@ -20,6 +20,13 @@ def test_an_absent_host_is_named(hosts):
         assert "only 2 of 3 hosts came in time (absent: 10.0.3.2)" in failure(process)
 
 
+def test_an_absent_host_is_named_if_the_first_starts_before_the_others(hosts):
+    first = trial(hosts[0], *THREE, "--timeout", "20s")
+    await_line(first, "Waiting")
+    for process in (trial(hosts[1], *THREE, "--timeout", "20s"), first):
+        assert "only 2 of 3 hosts came in time (absent: 10.0.3.2)" in failure(process)
+
+
 @pytest.mark.parametrize("cause", ["key", "firewall"])
 def test_a_host_that_cannot_reach_the_first_is_told_what_to_check(world, hosts, cause):
     (world.folder / "other").write_bytes(subprocess.check_output([PROGRAM, "keygen"]))
@@ -69,6 +76,12 @@ def test_the_hosts_between_which_only_tcp_is_cut_in_mid_run_are_named_on_all(wor
 def test_options_that_cannot_work_fail_all_hosts(hosts, all_have, last_has, cause):
     for process in [trial(host, *THREE, *all_have, *(last_has if host is hosts[2] else ())) for host in hosts]:
         assert cause in failure(process)
+
+
+def test_a_host_that_is_listed_twice_is_refused(hosts):
+    options = ("--hosts", "10.0.1.2,10.0.2.2,10.0.1.2", *QUICK)
+    for process in [trial(hosts[rank % 2], *options, "--rank", str(rank)) for rank in range(3)]:
+        assert "10.0.1.2 takes part twice" in failure(process)
 
 
 def test_hosts_that_have_each_others_rank_are_told(hosts):

@@ -224,6 +224,26 @@ TEST(Nics, ANeighbourThatWritesNoFilesIsNoNicsFault) {
   EXPECT_EQ(verdict(passing), "");
 }
 
+TEST(Nics, OtherTrafficOnAHostsNicIsNoFaultOfIt) {
+  std::vector<Snapshot> files = ring_with_slow_hops({2, 3});
+  files[3].nic_load = {parse_rate("110Mbit"), parse_rate("100Mbit")};
+  EXPECT_EQ(verdict(files), "slow_nic: rank 3 on h3");
+  files[3].nic_load.busiest = parse_rate("300Mbit");
+  EXPECT_EQ(verdict(files), "");
+}
+
+TEST(Nics, SlowHostsThatMeetOneQueueAreBehindATrunk) {
+  for (const bool is_one_queue : {true, false}) {
+    std::vector<Snapshot> files = ring_with_slow_hops({0, 1, 3, 4});
+    for (const int rank : {1, 4}) {
+      std::mt19937 random(is_one_queue ? 0 : rank);
+      for (Time at = kSampled - 10s; at < kSampled; at += 10ms)
+        files[rank].endpoints[0].sending.push_back({at, at + 10ms, 10ms, Bytes(250'000), 1us * (random() % 3000)});
+    }
+    EXPECT_EQ(verdict(files), is_one_queue ? "" : "slow_nic: rank 1 on h1slow_nic: rank 4 on h4");
+  }
+}
+
 TEST(Nics, SomeLossElsewhereDoesNotHideALossyHost) {
   std::vector<Snapshot> files = ModelledJob{.size = 6}.files();
   for (const int sender : {0, 1}) peer(files[sender]).recent.lost_without_queue = Bytes(1'000'000);
@@ -330,7 +350,7 @@ TEST(Textfile, AThousandPeersGiveFewSeriesAndTheSilentOneIsAmongThem) {
                                        .is_silent = rank == 777});
   }
   const std::string text = telemetry::to_textfile(file);
-  EXPECT_EQ(std::ranges::count(text, '{'), 42);
+  EXPECT_EQ(std::ranges::count(text, '{'), 43);
   EXPECT_NE(text.find("peer_rank=\"777\""), std::string::npos);
 }
 
