@@ -11,16 +11,16 @@ With two NICs on one subnet, Taketurns "won by 63%", where one NIC gave 10%. Wit
 ## Cause
 
 TCP's sockets were bound to an address, which chooses no NIC. Taketurns used every listed NIC, and TCP one. The search for connections stopped at the first step without a gain, and each step was one draw of the switches' hash.
-TCP also lacked the DSCP of Taketurns' data.
+TCP also lacked the DSCP of Taketurns' data. A second tester found that stated sites, or a host that was listed twice, gave only Taketurns a shorter plan: it "won" by 43% and 34% with one job.
 
 ## Fix
 
 TCP is tied to the NIC wherever Taketurns' packets name it, and gets its DSCP. Both contenders use one NIC of a list. The counts 1, 4 and 16 are each tried on up to three sets of new connections, and the fewest within 5% of the best mean are kept.
-Spreading TCP over the NICs was not built, since equal parts would handicap it on unequal NICs.
+Sites are ignored, and a host may take part only once. Spreading TCP over the NICs was not built, since equal parts would handicap it on unequal NICs.
 
 ## Cost
 
-The trial does not show what several NICs add, and says so. Measuring the path takes a few seconds longer. Two NICs on one subnet now need `arp_ignore`, which the error names.
+The trial does not show what several NICs add, and says so. Measuring the path takes a few seconds longer. Without `arp_ignore`, a tied socket can miss its packets, so both contenders then play on the routes' NIC, and the report says so. The first fix failed there, which a second tester found.
 
 ## Test
 

@@ -1,11 +1,15 @@
 #include "trial/addresses.h"
 
+#include <net/if.h>
+
 #include <algorithm>
+#include <array>
 
 #include "base/despite_exceptions.h"
 #include "base/host_and_port.h"
 #include "base/wildcard.h"
 #include "os/descriptor.h"
+#include "sockets/host_interfaces.h"
 #include "sockets/host_nics.h"
 #include "sockets/route.h"
 #include "sockets/socket_address.h"
@@ -73,6 +77,21 @@ std::string address_for_jobs(const std::string& meeting) {
   return host_text(std::ranges::min(chosen, {}, [&](const Address& each) {
     return std::pair(is_link_local(each), each.is_ipv4() != own.is_ipv4());
   }));
+}
+
+std::string nic_to_name(const Address& peer, const Address& local) {
+  const InterfaceIndex own = is_wildcard(local) ? 0 : interface_at(local);
+  std::array<char, IF_NAMESIZE> name{};
+  if (own != 0 && must_name_interface(peer, local, own)) if_indextoname(own, name.data());
+  return name.data();
+}
+
+std::optional<std::string> address_without_a_tie(const std::string& address, const std::string& peer) {
+  const Address own = Address::of_host(address), other = Address::of_host(peer).with_port(1);
+  const std::string nic = own.is_ipv4() ? nic_to_name(other, own) : "";
+  const std::optional<HostRoute> route =
+      !nic.empty() && confuses_nics_on_a_subnet(nic) ? find_route(other) : std::nullopt;
+  return route ? std::optional(host_text(route->source)) : std::nullopt;
 }
 
 GroupEndpointOptions place_of_meeting(const Options& options) {

@@ -28,7 +28,8 @@ struct Card {
   std::map<std::string, std::string> terms;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, rank, other_place, task, host.name, host.address, host.meeting_address,
-                                   host.meeting_port, host.public_address, host.tcp, host.has_spare_nics, terms)
+                                   host.meeting_port, host.public_address, host.tcp, host.is_off_its_nic,
+                                   host.has_spare_nics, terms)
 
 constexpr std::string_view kFirstHost = "the first host of a trial";
 constexpr Duration kTimeOfASearch = std::chrono::seconds(2);
@@ -252,9 +253,15 @@ Meeting meet(const Options& options) {
     first = find_first(endpoint, options);
   }
   Meeting meeting{assemble(endpoint, options, first)};
-  const Card own = own_card(options, endpoint, own_sighting(meeting.group, first, options));
-  const std::vector<Card> cards = exchange_cards(meeting.group, own, options);
+  Card own = own_card(options, endpoint, own_sighting(meeting.group, first, options));
+  std::vector<Card> cards = exchange_cards(meeting.group, own, options);
   check_terms(cards);
+  const Host& peer = cards[(meeting.group.rank() + 1) % cards.size()].host;
+  if (const std::optional<std::string> routed = address_without_a_tie(own.host.address, peer.address)) {
+    own.host.address = *routed;
+    own.host.is_off_its_nic = true;
+  }
+  cards = exchange_cards(meeting.group, own, options);
   std::vector<std::optional<int>> seats = seat(cards, options.launch.count);
   if (cards.size() < seats.size()) throw absence(cards, seats, options);
   for (const std::optional<int> index : seats) check_place(cards[*index], options.launch);

@@ -17,6 +17,7 @@ struct Host {
   uint16_t meeting_port = 0;
   std::string public_address;   ///< The stated one, if any.
   std::string tcp;              ///< Its default congestion control.
+  bool is_off_its_nic = false;  ///< `address` is from address_without_a_tie().
   bool has_spare_nics = false;  ///< TAKETURNS_INTERFACE lists several.
 };
 

@@ -69,7 +69,7 @@ struct Record {
   std::vector<std::string> hosts;  ///< They are safe to print.
   Duration round_trip{};           ///< The longest between neighbours in the ring.
   Duration queue_budget{};
-  bool has_spare_nics = false;  ///< A host's jobs would use more NICs than the one that the contenders get.
+  std::vector<std::string> notes;  ///< On where the contenders played.
   Plan plan;
   std::vector<Contender> contenders;       ///< The first is Taketurns, and the last is a TCP.
   std::vector<std::vector<Round>> rounds;  ///< By contender.

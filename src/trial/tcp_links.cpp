@@ -1,7 +1,6 @@
 #include "trial/tcp_links.h"
 
 #include <fmt/format.h>
-#include <net/if.h>
 #include <netinet/tcp.h>
 
 #include <algorithm>
@@ -9,8 +8,6 @@
 #include <list>
 #include <thread>
 
-#include "base/wildcard.h"
-#include "sockets/route.h"
 #include "sockets/socket_address.h"
 
 namespace taketurns::trial {
@@ -34,14 +31,6 @@ Descriptor socket_within(const Address& local, const PortRange& ports) {
     if (bind(socket.get(), address.get(), address.length) == 0) return socket;
   }
   throw errno_error(ports.first == 0 ? "cannot bind a TCP socket" : "the range of ports has too few for TCP");
-}
-
-/// The NIC of the address `local`, if the routes would send its packets by another. Otherwise it is empty.
-std::string nic_to_name(const Address& peer, const Address& local) {
-  const InterfaceIndex own = is_wildcard(local) ? 0 : interface_at(local);
-  std::array<char, IF_NAMESIZE> name{};
-  if (own != 0 && must_name_interface(peer, local, own)) if_indextoname(own, name.data());
-  return name.data();
 }
 
 }  // namespace
@@ -76,12 +65,6 @@ void TcpLinks::treat_alike(const Descriptor& socket, const Address& peer) const 
   checked(setsockopt(socket.get(), IPPROTO_IP, IP_TOS, &traffic_class, sizeof traffic_class), "IP_TOS");
   if (SocketAddress(local_).family() == AF_INET6)
     checked(setsockopt(socket.get(), IPPROTO_IPV6, IPV6_TCLASS, &traffic_class, sizeof traffic_class), "IPV6_TCLASS");
-}
-
-std::string TcpLinks::suspects() const {
-  const std::string nic = nic_to_name(next_, local_);
-  if (nic.empty()) return "a firewall may block it";
-  return fmt::format("a firewall may block it, or {} shares its subnet with another NIC and arp_ignore is not 1", nic);
 }
 
 Descriptor TcpLinks::dial(const std::string& congestion) const {
@@ -133,8 +116,8 @@ std::vector<TcpLink> TcpLinks::connect(int count, const std::string& congestion)
     // The host that dials knows more about a failure, so it speaks first.
     const Duration waited = std::chrono::steady_clock::now() - began;
     if (greeted < count && waited > patience) {
-      throw Error(ErrorCode::deadline, fmt::format("TCP to {} had no answer for {}, so {}", to_string(next_),
-                                                   to_string(patience), suspects()));
+      throw Error(ErrorCode::deadline, fmt::format("TCP to {} had no answer for {}, so a firewall may block it",
+                                                   to_string(next_), to_string(patience)));
     }
     if (waited > 2 * patience) throw Error(ErrorCode::deadline, "no TCP connection came from the previous host");
     while (greeted < count && greet(links[greeted].to_next, first_token + greeted)) ++greeted;

@@ -22,8 +22,6 @@ class TcpLinks {
  private:
   /// Gives the socket the NIC and the DSCP that Taketurns' packets to that host get.
   void treat_alike(const Descriptor& socket, const Address& peer) const;
-  /// What may keep a connection from coming about.
-  std::string suspects() const;
   Descriptor dial(const std::string& congestion) const;
   /// Sends the token and returns true, once the socket has connected.
   bool greet(const Descriptor& socket, uint64_t token) const;

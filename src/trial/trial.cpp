@@ -26,6 +26,19 @@ std::vector<Contender> contenders_of(const Team& team) {
   return all;
 }
 
+std::vector<std::string> notes_on(const std::vector<Host>& hosts) {
+  std::vector<std::string> notes;
+  if (std::ranges::any_of(hosts, &Host::has_spare_nics))
+    notes.emplace_back("TAKETURNS_INTERFACE lists several NICs, but each contender played on the same one.");
+  if (const auto moved = std::ranges::find_if(hosts, &Host::is_off_its_nic); moved != hosts.end()) {
+    notes.push_back(
+        fmt::format("On {}, all contenders played at {}. TCP can keep to another NIC of that subnet only with "
+                    "net.ipv4.conf.all.arp_ignore=1.",
+                    moved->name, moved->address));
+  }
+  return notes;
+}
+
 // All rounds have one order. Then no drift, and no single slow spell, can put all of one contender's rounds behind all
 // of another's.
 void play_rounds(Team& team, TcpLinks& tcp, Record& record) {
@@ -51,7 +64,7 @@ Record play_with(Team& team, TcpLinks& tcp) {
   options.on_progress("Measuring the path.");
   Record record{.queue_budget = team.longest(options.job.settings.queue_budget), .contenders = contenders_of(team)};
   record.hosts = team.names();
-  record.has_spare_nics = std::ranges::any_of(team.hosts(), &Host::has_spare_nics);
+  record.notes = notes_on(team.hosts());
   const Path path = measure_delays(team, tcp);
   measure_rates(team, tcp, path, record.contenders);
   record.round_trip = path.round_trip;

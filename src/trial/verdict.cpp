@@ -148,7 +148,7 @@ std::string_view name_of(Outcome outcome) {
 
 Verdict judge(const Record& record, const Scores& scores) {
   const std::vector<Figures>& all = scores.contenders;
-  Verdict verdict{.rival = all.size() - 1};
+  Verdict verdict{.rival = all.size() - 1, .notes = record.notes};
   for (size_t index = 0; index < all.size(); ++index) {
     if (!record.contenders[index].policy && all[index].slowdown < all[verdict.rival].slowdown) verdict.rival = index;
   }
@@ -158,8 +158,6 @@ Verdict judge(const Record& record, const Scores& scores) {
       describe(verdict.outcome, all.front(), all[verdict.rival], record.contenders[verdict.rival].name, sound_rounds);
   for (const auto& [round, cause] : scores.spoiled)
     verdict.notes.push_back(fmt::format("Round {} does not count, since {}.", round + 1, cause));
-  if (record.has_spare_nics)
-    verdict.notes.emplace_back("TAKETURNS_INTERFACE lists several NICs, but each contender played on the same one.");
   for (const size_t index : {size_t{0}, verdict.rival}) {
     const std::string& name = record.contenders[index].name;
     const Limits limits(record, scores, index);

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
-"""Three hosts have two NICs on one IPv4 subnet, default sysctls and IPv6 link-local addresses, which docs/nics.md allows.
-TAKETURNS_INTERFACE names the second. TCP is now tied to that NIC, but ARP leads its packets to the first, so the trial
-fails, and often blames only a firewall. CONTROL=1 sets the three sysctls."""
+"""Three hosts have two NICs on one IPv4 subnet, default sysctls and IPv6 link-local addresses, which docs/nics.md
+allows. TAKETURNS_INTERFACE names the second. TCP is now tied to that NIC, but ARP leads its packets to the first, so
+the trial fails, and often blames only a firewall. CONTROL=1 sets the three sysctls."""
 
 import pathlib
 import sys

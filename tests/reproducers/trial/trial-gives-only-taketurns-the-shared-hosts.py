@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
-"""Two hosts are each listed twice, as a,b,a,b. Taketurns sums within each host first, and TCP's ring crosses four times.
-There is ONE job, so nothing takes turns. CONTROL=1 lists each host once."""
+"""Two hosts are each listed twice, as a,b,a,b. Taketurns sums within each host first, and TCP's ring crosses four
+times. There is ONE job, so nothing takes turns. CONTROL=1 lists each host once."""
 
 import pathlib
 import sys

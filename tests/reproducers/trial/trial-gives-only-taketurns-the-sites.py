@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
-"""Six hosts are at two sites, which alternate in the list, and have TAKETURNS_SITE as docs/sites.md asks. Taketurns then
-reduces within each site and crosses once, while TCP's flat ring takes the tensor across five times. There is ONE job, so
-nothing takes turns. CONTROL=1 leaves the variable unset."""
+"""Six hosts are at two sites, which alternate in the list, and have TAKETURNS_SITE as docs/sites.md asks. Taketurns
+then reduces within each site and crosses once, while TCP's flat ring takes the tensor across five times. There is ONE
+job, so nothing takes turns. CONTROL=1 leaves the variable unset."""
 
 import pathlib
 import sys
