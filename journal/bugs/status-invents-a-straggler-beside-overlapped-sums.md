@@ -14,13 +14,13 @@ All the time for which a collective is unfinished counts as waiting, and the res
 
 ## Fix
 
-None, and none was built. Counting only the application's own wait, as for messages, would mend this job. But DDP waits for its sums through futures, where the library sees no such wait, so its stragglers could go unnamed.
-The backend would have to report when `backward()` blocks.
+Each process counts the collectives that ended before the application had waited for them. If those are over three quarters of a job's, neither `status` nor the alert names a straggler. A real one makes the others wait.
+DDP waits through futures, where the library sees no wait, so a job that says when it computes is judged as before. Counting callbacks as waits failed, since the Python binding attaches one to every call.
 
 ## Cost
 
-None.
+A straggler goes unnamed in a job that only polls or uses callbacks, and gives no hints. There is one more series.
 
 ## Test
 
-`status/status-invents-a-straggler-beside-overlapped-sums`, which is expected to fail.
+`Stragglers.ARankThatCallsLate*` and `status/status-invents-a-straggler-beside-overlapped-sums`.

@@ -14,7 +14,7 @@ A burst's length was the mean over the ranks, though those behind the shared lin
 
 ## Fix
 
-The ranks that are busy for longest give the length, the rate and the queue. Computing hides only the delay that it outlasts. Where the files allow figures over 6 points apart, the report gives the range.
+The ranks that are busy for longest give the length, the rate and the queue. Computing hides only the delay that it outlasts. The job's own word says for how long it computes: the law's flag ends sooner, which gave 20% for a true 5% with a long backward pass. Where the files allow figures over 6 points apart, the report gives the range.
 [The journal of `status`](../status.md#wide-jobs-and-ranges) has the figures.
 
 ## Cost

@@ -39,13 +39,6 @@ int ipv4_setting(const std::string& interface, std::string_view name) {
   return greatest;
 }
 
-// By default Linux answers ARP for any of its addresses on every NIC of a subnet, so a peer's packets for them all may
-// come by one NIC, and be lost with it. A strict reverse-path filter lets only one of those NICs receive.
-bool confuses_nics_on_a_subnet(const std::string& interface) {
-  return ipv4_setting(interface, "arp_filter") == 0 &&
-         (ipv4_setting(interface, "arp_ignore") == 0 || ipv4_setting(interface, "rp_filter") == 1);
-}
-
 /// One address of each family. A link-local one is tied to its NIC, and so stands in for an IPv4 address that is not.
 std::vector<Address> addresses_for_peers(const std::vector<Address>& all, bool is_ipv4_ambiguous, bool prefers_ipv4) {
   std::vector<Address> chosen;
@@ -59,6 +52,13 @@ std::vector<Address> addresses_for_peers(const std::vector<Address>& all, bool i
 }
 
 }  // namespace
+
+// By default Linux answers ARP for any of its addresses on every NIC of a subnet, so a peer's packets for them all may
+// come by one NIC, and be lost with it. A strict reverse-path filter lets only one of those NICs receive.
+bool confuses_nics_on_a_subnet(const std::string& interface) {
+  return ipv4_setting(interface, "arp_filter") == 0 &&
+         (ipv4_setting(interface, "arp_ignore") == 0 || ipv4_setting(interface, "rp_filter") == 1);
+}
 
 std::vector<std::string> chosen_interfaces(std::string_view interfaces, const Address& listen) {
   const bool is_stated = !list_items(interfaces).empty();

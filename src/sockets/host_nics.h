@@ -14,6 +14,9 @@ namespace taketurns {
 /// TAKETURNS_INTERFACE. It is empty if the listening address says all. Throws Error(invalid_argument).
 std::vector<std::string> chosen_interfaces(std::string_view interfaces, const Address& listen);
 
+/// Whether the host's settings let IPv4 packets for this NIC arrive at another of its subnet.
+bool confuses_nics_on_a_subnet(const std::string& interface);
+
 /// The interfaces that an endpoint was given by name, as they come and go. The endpoint's sockets are bound to no
 /// address, and each packet names its interface and its source. So no socket is lost with a NIC or an address.
 class HostNics {

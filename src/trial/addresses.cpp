@@ -9,7 +9,6 @@
 #include "base/host_and_port.h"
 #include "base/wildcard.h"
 #include "os/descriptor.h"
-#include "sockets/host_interfaces.h"
 #include "sockets/host_nics.h"
 #include "sockets/route.h"
 #include "sockets/socket_address.h"

@@ -47,6 +47,14 @@ TEST(TrialPlan, FitsWhatIsNotGivenToWhatIs) {
   EXPECT_EQ(std::tuple(plan.size, plan.compute, plan.rounds), std::tuple(Bytes(1234), 7ms, 5));
 }
 
+TEST(TrialPlan, CountsAnOverloadedPathsIterationsAtTheirTrueLength) {
+  Terms terms{.jobs = 16, .size = Bytes(22'000'000), .compute = 200ms, .duration = 180s};
+  const auto plan = [&] { return make_plan(terms, ring_of(2, 1ms), contenders_at("100Mbit", "100Mbit")); };
+  EXPECT_THAT(plan, throws_error(ErrorCode::invalid_argument, "an iteration takes 28.2s"));
+  terms.duration = 900s;
+  EXPECT_LE(4 * (plan().alone_length + plan().shared_length + 2 * 28s), terms.duration);
+}
+
 TEST(TrialPlan, RefusesJobsThatDoNotFitAndSaysWhatWould) {
   const auto plan_for = [](Duration duration) {
     make_plan({.size = Bytes(1'000'000'000), .duration = duration}, ring_of(2, 1ms), contenders_at("1Gbit", "1Gbit"));
