@@ -101,7 +101,7 @@ void Meter::on_flow(Flow& flow, const FlowReading& reading) {
   flow.has_paused |= flow.busy_streams == 0;
   total_ += counts;
   tells_of_computing_ = reading.is_computing.has_value();
-  sending_.update(now, reading.change, reading.delivered, reading.queue, reading.is_computing == true);
+  sending_.update(now, reading.change, reading.delivered, reading.queue, reading.is_computing.value_or(false));
 }
 
 void Meter::report(Flow& flow, const Address& address, PeerActivity peer) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <optional>
 
 #include "base/ring.h"
 #include "platform/activity.h"
