@@ -31,8 +31,8 @@ double other_weight_of(const Traffic& rival, const Traffic& job) {
 
 /// A burst's rate is the mean of its moments', but the median is not held down by a host's stall.
 Range usual_of(const std::vector<double>& rates) {
-  const auto [least, most] = std::ranges::minmax({mean(rates), median(rates)});
-  return {least, most};
+  const double one = mean(rates), other = median(rates);
+  return {std::min(one, other), std::max(one, other)};
 }
 
 /// A rival's spans blur the edges of a short burst, but one that never pauses shows the link's rate in all its time.

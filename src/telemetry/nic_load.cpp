@@ -29,7 +29,9 @@ std::map<std::string, Bytes> read_counters() {
 
 }  // namespace
 
-NicLoad NicLoadMeter::read(const EndpointActivity& own, Time now) {
+NicLoad NicLoadMeter::read(const Snapshot& snapshot, Time now) {
+  EndpointActivity own = snapshot.retired;
+  for (const EndpointActivity& endpoint : snapshot.endpoints) add_counters(own, endpoint);
   const Reading latest{now, read_counters(), own.total.delivered + own.total.retransmitted, own.received};
   if (older_.time == Time()) older_ = newer_ = latest;
   if (now - newer_.time >= kHalfWindow) older_ = std::exchange(newer_, latest);

@@ -9,8 +9,7 @@ namespace taketurns::telemetry {
 /// Compares what the host's NICs have lately carried with what this process has.
 class NicLoadMeter {
  public:
-  /// `own` has the process's totals.
-  NicLoad read(const EndpointActivity& own, Time now);
+  NicLoad read(const Snapshot& snapshot, Time now);
 
  private:
   struct Reading {

@@ -174,15 +174,16 @@ class Reporter {
     is_idle_ = std::exchange(moved_, moved) == moved;
     if (!is_idle_) last_moved_ = SteadyClock::now();
     snapshot.without_traffic = SteadyClock::now() - last_moved_;
-    add_counters(sum, snapshot.retired);
-    snapshot.nic_load = nic_load_.read(sum, SteadyClock::now());
     snapshot.process.rank = rank_of(snapshot);
     return snapshot;
   }
 
   bool write(const StatusFiles& files, Snapshot& snapshot) {
     try {
-      writer_->run([&] { files.write(snapshot); });
+      writer_->run([&] {
+        snapshot.nic_load = nic_load_.read(snapshot, SteadyClock::now());
+        files.write(snapshot);
+      });
       return true;
     } catch (const Error& error) {
       // Through stdio, a log on the same disk could hold the lock that the application needs for its own output.
