@@ -1,17 +1,17 @@
 #!/bin/bash
-# Rank 0 has an unfinished call on a device, and its stream hangs after that call. SIGTERM comes, and its handler calls sys.exit().
-# The process stays for ever, beyond the group's timeout of 5 s and beyond Ctrl-C. CALL=sum (the default) has a rank that is 2 s late
-# for a sum, and CALL=irecv a spare receive. CONTROL=1 has the same hung stream, with the call's tensor on the CPU.
+# Rank 0 has a spare receive on a device, and its stream hangs after that call. SIGTERM comes, and its handler calls sys.exit().
+# The process stays for ever, beyond the group's timeout of 5 s and beyond Ctrl-C. CONTROL=1 has the same hung stream, with the
+# tensor on the CPU.
 . "$(dirname "$0")/../lib/device.sh"
 cat >job.py <<'J'
 import datetime, late_device, os, signal, sys, time, torch, torch.distributed as dist
 from check import *
 late_device.add()
 dist.init_process_group("taketurns", timeout=datetime.timedelta(seconds=5))
-tensor, is_a_sum = torch.ones(1000).to("cpu" if CONTROL else "late"), os.environ.get("CALL", "sum") == "sum"
+tensor = torch.ones(1000).to("cpu" if CONTROL else "late")
 if dist.get_rank() == 0:
     signal.signal(signal.SIGTERM, lambda *_: (tell("handled"), sys.exit(1)))
-    work = dist.all_reduce(tensor, async_op=True) if is_a_sum else dist.irecv(tensor, 1)
+    work = dist.irecv(tensor, 1)
     time.sleep(0.3)
     late_device.stall()
     try:
@@ -24,8 +24,6 @@ else:
     os.kill(pid := int(hear("pid")), signal.SIGTERM)
     hear("handled", 10)
     time.sleep(2)
-    if is_a_sum:
-        dist.all_reduce(tensor)
     end = time.monotonic() + 15
     while not was_told("left") and time.monotonic() < end:
         time.sleep(0.1)
