@@ -1,11 +1,11 @@
-"""Runs a program that was written for the CPU on the tests' accelerator, if this folder is on its PYTHONPATH.
+"""With ON_DEVICE=1, runs a test's ranks or a reproducer's job, which were written for the CPU, on the tests' device.
 
-When it first joins a group, the tensors and layers that its own code makes from then on go to that device.
-`ON_DEVICE=1` does that for the ranks of the tests, and for the reproducers. Some of those need the CPU, and fail.
+Once the program joins a group, the tensors and layers that its own code makes go there. Those that need the CPU fail.
 """
 
 import functools
 import importlib.util
+import os
 import sys
 from pathlib import Path
 
@@ -51,5 +51,5 @@ class _AfterTorch:
         return spec
 
 
-sys.path.append(str(Path(__file__).parents[1]))
-sys.meta_path.insert(0, _AfterTorch())
+if os.environ.get("ON_DEVICE"):
+    sys.meta_path.insert(0, _AfterTorch())
