@@ -101,11 +101,13 @@ def run_in_loop(loop: Any, number: int, handler: Callable[[], Any]) -> None:
 
 def _try(run: Callable[[], Any]) -> None:
     """Calls it once no tensor can change, or else puts the handlers off."""
-    tensors, is_ready = extension.load().Hold(_held.stands > 0 and time.monotonic() >= _held.next_stand), False
+    native, is_ready = extension.load(), False
+    patience = min(_PATIENCE * 2 ** min(_held.stands, 16), native.shortest_timeout() * _PART_OF_A_TIMEOUT)
+    tensors = native.Hold(_held.stands > 0 and time.monotonic() >= _held.next_stand, patience)
     try:
         try:
             _held.holds += 1
-            is_ready = _stand_still(tensors)
+            is_ready = _stand_still(tensors, patience)
         finally:
             _held.holds -= 1
             _held.is_put_off = not is_ready
@@ -120,14 +122,12 @@ def _try(run: Callable[[], Any]) -> None:
         _remind()
 
 
-def _stand_still(tensors: Any) -> bool:
+def _stand_still(tensors: Any, patience: float) -> bool:
     """That keeps the handlers' place among the program's calls, and lets calls that always overlap run out.
 
     Each stand may be twice as long as the last, and the program goes on for as long as it has stood.
     """
-    native, start = extension.load(), time.monotonic()
-    patience = min(_PATIENCE * 2 ** min(_held.stands, 16), native.shortest_timeout() * _PART_OF_A_TIMEOUT)
-    step = 0.0
+    start, step = time.monotonic(), 0.0
     while not tensors.is_ready_within(step):
         step = _STEP
         if not (obstacle := tensors.obstacle()):
@@ -140,7 +140,7 @@ def _stand_still(tensors: Any) -> bool:
                     "taketurns: a signal handler is put off until this rank's collectives and callbacks have ended"
                 )
             _held.stands += 1
-            _held.next_stand, _held.calls_stood_for = time.monotonic() + patience, native.last_call()
+            _held.next_stand, _held.calls_stood_for = time.monotonic() + patience, extension.load().last_call()
             return False
     return True
 
@@ -282,7 +282,7 @@ def _hold_tensors_during(frame: FrameType) -> None:
             time.sleep(_STEP)
         tensors.end()
 
-    tensors = extension.load().Hold(True)
+    tensors = extension.load().Hold(True, _PATIENCE)
     threading.Thread(target=end_with_the_frame, name="taketurns-hold", daemon=True).start()
     while not tensors.is_ready_within(_STEP):
         pass

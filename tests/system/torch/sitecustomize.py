@@ -45,7 +45,9 @@ class _AfterTorch:
         def load_and_patch(torch):
             load(torch)
             join = torch.distributed.init_process_group
-            torch.distributed.init_process_group = lambda *arguments, **options: (_move(), join(*arguments, **options))[1]
+            torch.distributed.init_process_group = lambda *arguments, **options: (_move(), join(*arguments, **options))[
+                1
+            ]
 
         spec.loader.exec_module = load_and_patch
         return spec

@@ -188,6 +188,24 @@ def test_a_later_call_on_another_stream_does_not_overwrite_an_input():
     ranks.run(overwrite_a_staged_input, 2)
 
 
+def receive_twice_into_one_tensor():
+    join()
+    for device, step, count in [(DEVICE, 1, 5_000_000), (DEVICE, 1, 1), (DEVICE, 2, 1000), ("cpu", 2, 1000)]:
+        data = torch.zeros(step * count).to(device)[::step]
+        if dist.get_rank() == 1:
+            works = [dist.isend(torch.full([count], value), 0) for value in (1.0, 2.0)]
+        else:
+            delay(0.2)
+            works = [dist.irecv(data, 1) for _ in range(2)]
+        assert all(work.wait() for work in reversed(works))
+        assert dist.get_rank() == 1 or data.cpu().unique().tolist() == [2], (device, step, count)
+    dist.destroy_process_group()
+
+
+def test_the_later_of_two_messages_into_one_tensor_stays():
+    ranks.run(receive_twice_into_one_tensor, 2)
+
+
 def halve_late(tensor):
     half = tensor / 2
     delay(0.1)

@@ -499,18 +499,22 @@ def test_the_handlers_of_all_ranks_see_the_same_calls():
     ranks.run(save_on_each_rank_as_the_signal_comes, 2)
 
 
-def sum_on_a_thread_during_a_handler():
-    start()
+def sum_on_a_thread_during_a_handler(patience):
+    start(patience)
     weights, has_begun = torch.ones(1), threading.Event()
     (trainer := threading.Thread(target=lambda: (has_begun.wait(), dist.all_reduce(weights)))).start()
-    seen = handle(lambda: (weights.item(), has_begun.set(), trainer.join(5), weights.item()))
+    seen = handle(lambda: (weights.item(), has_begun.set(), trainer.join(None if patience < 1 else 1), weights.item()))
     trainer.join()
     assert seen[0] == seen[-1]
 
 
+def test_another_threads_next_sum_waits_for_a_handler():
+    ranks.run(sum_on_a_thread_during_a_handler, 2, ranks.PATIENCE)
+
+
 @pytest.mark.xfail(strict=True, reason="a known issue")
-def test_a_handler_sees_no_sum_that_another_thread_begins_meanwhile():
-    ranks.run(sum_on_a_thread_during_a_handler, 2)
+def test_another_threads_next_sum_waits_for_a_handler_however_long_that_takes():
+    ranks.run(sum_on_a_thread_during_a_handler, 2, 0.1)
 
 
 def set_a_flag_beside_a_standing_sum():

@@ -118,6 +118,8 @@ def use_odd_tensors():
     ]:
         with pytest.raises(RuntimeError, match=cause):
             dist.all_reduce(tensor, **options)
+    with pytest.raises(RuntimeError, match="expanded tensor"):
+        dist.all_reduce_coalesced([torch.ones(2), torch.ones(2, 1).expand(2, 3)])
     with pytest.raises(RuntimeError, match="got 1 blocks for a group of 2"):
         dist.all_gather([torch.ones(1)], torch.ones(1))
     with pytest.raises(RuntimeError, match="the source is -1"):

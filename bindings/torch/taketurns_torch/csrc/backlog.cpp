@@ -8,6 +8,7 @@ void Backlog::add(Task& task) {
   std::unique_lock lock(mutex_);
   const ByCall::value_type entry(task.number(), task.weak_from_this());
   if (task.is_receive()) receives_.insert(entry);
+  if (task.is_receive()) receives_memory_.add(task.number(), task.buffers().uses().front().footprint);
   if (task.is_collective() || task.buffers().has_staging()) unfinished_.insert(entry);
   if (!task.is_collective()) {
     lock.unlock();
@@ -50,7 +51,8 @@ void Backlog::note_written_back(const Task& task) {
   const std::lock_guard lock(mutex_);
   receives_.erase(task.number());
   unsettled_.erase(task.number());
-  for (FootprintIndex* index : {&staged_outputs_, &outputs_in_place_, &inputs_in_place_}) index->remove(task.number());
+  for (FootprintIndex* index : {&receives_memory_, &staged_outputs_, &outputs_in_place_, &inputs_in_place_})
+    index->remove(task.number());
 }
 
 void Backlog::note_finished(const Task& task) {
@@ -69,7 +71,6 @@ Tasks Backlog::list(const ByCall& tasks, uint64_t below_call) const {
 }
 
 Tasks Backlog::prerequisites_of(const Buffers& buffers) const {
-  Tasks found;
   const std::lock_guard lock(mutex_);
   std::set<uint64_t> calls;
   for (const Buffers::Use& use : buffers.uses()) {
@@ -77,9 +78,21 @@ Tasks Backlog::prerequisites_of(const Buffers& buffers) const {
     if (use.is_staged()) outputs_in_place_.find(use.footprint, calls);
     if (use.is_staged() && use.is_written()) inputs_in_place_.find(use.footprint, calls);
   }
+  return find(unsettled_, calls);
+}
+
+Tasks Backlog::receives_into(const Buffers& buffers) const {
+  const std::lock_guard lock(mutex_);
+  std::set<uint64_t> calls;
+  for (const Buffers::Use& use : buffers.uses()) receives_memory_.find(use.footprint, calls);
+  return find(receives_, calls);
+}
+
+Tasks Backlog::find(const ByCall& tasks, const std::set<uint64_t>& calls) {
+  Tasks found;
   lookups_ += calls.size();
   for (const uint64_t call : calls) {
-    if (auto task = unsettled_.at(call).lock()) found.push_back(std::move(task));
+    if (auto task = tasks.at(call).lock()) found.push_back(std::move(task));
   }
   return found;
 }

@@ -28,6 +28,8 @@ class Backlog : public std::enable_shared_from_this<Backlog> {
   /// The collectives, and the messages with futures or staging tensors.
   Tasks unfinished() const { return list(unfinished_); }
   Tasks receives() const { return list(receives_); }
+  /// Those that share memory with the buffers.
+  Tasks receives_into(const Buffers& buffers) const;
   /// The collectives before this call whose results have not been written back.
   Tasks unsettled_before(uint64_t call) const { return list(unsettled_, call); }
   /// Those that share memory with the buffers in a way that the Group does not order: one of the two writes it, and one
@@ -45,6 +47,8 @@ class Backlog : public std::enable_shared_from_this<Backlog> {
   using ByCall = std::map<uint64_t, std::weak_ptr<Task>>;
 
   Tasks list(const ByCall& tasks, uint64_t below_call = UINT64_MAX) const;
+  /// It needs the mutex.
+  static Tasks find(const ByCall& tasks, const std::set<uint64_t>& calls);
   void follow_message(const Task& message);
 
   static inline std::atomic<uint64_t> lookups_ = 0;
@@ -52,6 +56,7 @@ class Backlog : public std::enable_shared_from_this<Backlog> {
   mutable std::mutex mutex_;  // No task is freed under it, since freeing a tensor can need the GIL.
   ByCall unfinished_;
   ByCall receives_;
+  FootprintIndex receives_memory_;
   ByCall unsettled_;
   std::set<std::pair<uint64_t, uint64_t>> due_;  // Each has its stamp and its call.
   /// The memory of the unsettled collectives.

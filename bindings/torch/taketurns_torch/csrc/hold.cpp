@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/per_process.h"
-#include "detours.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -18,8 +17,12 @@ struct Holds {
   std::atomic<bool> has_any = false;
   std::atomic<int> reminder = 0;  // Zero unless handlers are put off.
   std::atomic<uint64_t> awaited_call = 0;
-  std::atomic<uint64_t> calls_of_callbacks = 0;
+  std::atomic<uint64_t> new_calls = 0;  // All but the messages of the program's threads.
+  std::atomic<Time> closed_until;
+  const std::shared_ptr<void> admitted = std::make_shared<char>();  // Each call that is beginning holds a copy.
   std::map<std::string, int> overtaking_calls;  // By the group's id. Only the main thread uses this.
+
+  bool is_closed() const { return has_any && std::chrono::steady_clock::now() < closed_until.load(); }
 };
 
 /// A task that has ended gets its result now, or else it could while the handlers run.
@@ -32,26 +35,35 @@ bool is_in_the_way(Task& task) {
 
 }  // namespace
 
-Hold::Hold(bool cuts_chains) : cuts_chains_(cuts_chains) {
+Hold::Hold(bool cuts_chains, double patience) : patience_(from_seconds(patience)), cuts_chains_(cuts_chains) {
   auto& holds = per_process<Holds>();
   const std::lock_guard lock(holds.mutex);
   holds.active.push_back(this);
+  holds.closed_until = std::chrono::steady_clock::now() + patience_;
   holds.has_any = true;
+}
+
+// Other threads may call for ever.
+bool Hold::is_ours(const Task& task) const {
+  return task.number() <= last_call_ || task.is_from_callback() ||
+         (task.is_collective() && per_process<Holds>().is_closed());
 }
 
 bool Hold::is_ready_within(Duration limit) {
   auto& holds = per_process<Holds>();
   for (const Time end = std::chrono::steady_clock::now() + limit;; std::this_thread::sleep_for(kHoldCheck)) {
-    const uint64_t calls = holds.calls_of_callbacks;
+    const uint64_t calls = holds.new_calls;
+    const bool is_any_beginning = holds.admitted.use_count() > 1 && holds.is_closed();
     obstacle_.reset();
     find_obstacle(true);
     // A late rank may need what the callback of a receive does, so those are held last.
     const bool are_receives_held = !obstacle_ && secure_receives();
     find_obstacle(false);
     // A callback may have started a call in a group that has been looked at, and returned since.
-    if (are_receives_held && !obstacle_ && calls == holds.calls_of_callbacks) break;
+    if (are_receives_held && !obstacle_ && !is_any_beginning && calls == holds.new_calls) break;
     if (std::chrono::steady_clock::now() >= end) return false;
   }
+  holds.closed_until = std::chrono::steady_clock::now() + patience_;
   holds.reminder = 0;
   overtaking_calls_ = std::exchange(holds.overtaking_calls, {});
   const std::lock_guard lock(holds.mutex);
@@ -85,7 +97,7 @@ bool Hold::secure_receives() {
     if (!is_in_an_outer_hold) receive->return_to_tensors();
     return true;
   });
-  return std::all_of(posted.rbegin(), posted.rend(), [](const auto& receive) { return begin_detour(*receive); });
+  return std::all_of(posted.rbegin(), posted.rend(), [](const auto& receive) { return receive->begin_detour(); });
 }
 
 Tasks Hold::let_go() {
@@ -131,12 +143,20 @@ std::string Hold::label_collective(const SharedGroup& group) {
   return {};
 }
 
+std::shared_ptr<void> Hold::admit_collective() {
+  if (can_run_handlers() || Callback::current() != nullptr) return nullptr;
+  for (const auto& holds = per_process<Holds>();; std::this_thread::sleep_for(kHoldCheck)) {
+    if (std::shared_ptr<void> admitted = holds.admitted; !holds.is_closed()) return admitted;
+  }
+}
+
 void Hold::on_call(const std::shared_ptr<Task>& task) {
   auto& holds = per_process<Holds>();
-  if (!holds.has_any || !task->is_from_callback()) return;
+  if (!holds.has_any || !(task->is_collective() || task->is_from_callback())) return;
   const std::lock_guard lock(holds.mutex);
-  ++holds.calls_of_callbacks;
-  if (task->is_collective() && !holds.active.empty() && holds.active.back()->cuts_chains_ && task->hold())
+  ++holds.new_calls;
+  if (task->is_collective() && task->is_from_callback() && !holds.active.empty() && holds.active.back()->cuts_chains_ &&
+      task->hold())
     holds.active.back()->held_.push_back(task);
 }
 

@@ -12,7 +12,8 @@ namespace taketurns::pytorch {
 class Hold {
  public:
   /// A chain of callbacks need never end. To cut it, this holds the futures of the collectives that they start next.
-  explicit Hold(bool cuts_chains);
+  /// Other threads' next collectives wait for `patience` seconds, and for as long again once it is ready.
+  Hold(bool cuts_chains, double patience);
   Hold(const Hold&) = delete;
   ~Hold() { let_go(); }
 
@@ -29,19 +30,22 @@ class Hold {
   /// Call it for each collective. A handler whose rank has made some while it was put off has lost its place among
   /// them, so its own get a label. The others get an empty one.
   static std::string label_collective(const SharedGroup& group);
+  /// Call it before a collective takes its tensors, and keep the result until that has begun.
+  static std::shared_ptr<void> admit_collective();
   static void on_call(const std::shared_ptr<Task>& task);
   /// A handler's wait may need what the callbacks of held tasks do. Call this before any wait.
   static void on_wait();
 
  private:
-  bool is_ours(const Task& task) const { return task.number() <= last_call_ || task.is_from_callback(); }
+  bool is_ours(const Task& task) const;
   /// Looks at the collectives, or else at the messages.
   void find_obstacle(bool among_collectives);
   bool secure_receives();
   /// Returns the tasks that it held.
   Tasks let_go();
 
-  const uint64_t last_call_ = Task::last_number();  // Other threads may call for ever.
+  const uint64_t last_call_ = Task::last_number();
+  const Duration patience_;
   std::shared_ptr<Task> obstacle_;
   std::map<std::string, int> overtaking_calls_;
   // A lock of all holds guards these.

@@ -8,7 +8,7 @@
 #include <span>
 
 #include "gloo_calls.h"
-#include "shared_group.h"
+#include "hold.h"
 
 namespace taketurns::pytorch {
 namespace {
@@ -80,6 +80,8 @@ void dispatch_and_note(const c10::OperatorHandle& operation, c10::DispatchKeySet
   // Here it comes before another backend, and before PyTorch's debugging wrapper, which communicates too.
   if (is_on_cpu ? !backend.empty() : backend == "taketurns")
     before_a_call(group->getGroupName(), backend, envelope_of(operation.schema(), *stack));
+  const bool uses_tensors = backend == "taketurns" && operation.schema().name() != "c10d::barrier";
+  const auto admitted = uses_tensors && !is_message(operation.schema()) ? Hold::admit_collective() : nullptr;
   const uint64_t calls_before = SharedGroup::calls_of_this_thread();
   try {
     constexpr c10::DispatchKeySet kLater(c10::DispatchKeySet::FULL_AFTER, c10::DispatchKey::BackendSelect);

@@ -113,7 +113,8 @@ void Mirror::store(Input bytes) {
 bool Mirror::is_stopped() const { return !fault_.empty() || (!is_finishing_ && operation_->error()); }
 
 bool Mirror::may_launch(Direction direction) const {
-  return !ways_[direction].due.empty() && !(is_held_ && direction == Copier::kToDevice) && !is_stopped();
+  const bool may_store = !is_held_ && (stores_early_ || is_finishing_);
+  return !ways_[direction].due.empty() && (may_store || direction == Copier::kToHost) && !is_stopped();
 }
 
 // Only an empty send can succeed before the device has reached it. It then has a source.

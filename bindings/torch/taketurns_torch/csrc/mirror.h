@@ -37,6 +37,8 @@ class Mirror final : public Staging, public Copier::Job {
   const std::byte* home_of(const std::byte* address) const;
   /// Call it when the caller's stream has been given all that must come before the copies.
   void mark_start() { start_ = end_of(home_stream_); }
+  /// For a receive that must not overtake an earlier one into the same memory. Call it before run().
+  void store_only_at_finish() { stores_early_ = false; }
   /// Begins to copy for the call that ends with this operation, unless that fails. It may report a fault of the device.
   /// Once the operation has ended, copies that stand still for the timeout are such a fault.
   void run(Operation last, Duration timeout, std::function<void(const std::string&)> on_fault);
@@ -118,6 +120,7 @@ class Mirror final : public Staging, public Copier::Job {
   Duration timeout_{};
   std::optional<Time> stuck_since_;
   std::optional<c10::Event> gate_;  // See follow_current_stream().
+  bool stores_early_ = true;
   bool has_stored_ = false;
   bool is_held_ = false;
   bool is_finishing_ = false;

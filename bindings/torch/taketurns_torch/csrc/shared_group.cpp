@@ -187,6 +187,14 @@ void SharedGroup::set_timeout(Duration timeout) {
   options_.timeout = timeout;
 }
 
+Tasks SharedGroup::receives_into(const Buffers& buffers, uint64_t below_call) {
+  Tasks found;
+  for (const auto& group : all()) std::ranges::move(group->backlog_->receives_into(buffers), back_inserter(found));
+  std::erase_if(found, [&](const auto& receive) { return receive->number() >= below_call; });
+  std::ranges::sort(found, {}, &Task::number);
+  return found;
+}
+
 std::shared_ptr<Task> SharedGroup::task_with_due_callbacks(const std::vector<std::shared_ptr<SharedGroup>>& groups) {
   for (const auto& group : groups) {
     if (auto task = group->backlog_->first_due([](Task& due) { return due.has_future() && !due.is_finished(); }))

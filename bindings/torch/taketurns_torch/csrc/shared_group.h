@@ -73,6 +73,8 @@ class SharedGroup : public std::enable_shared_from_this<SharedGroup> {
 
   Backlog& backlog() const { return *backlog_; }
   Tasks unfinished() const { return backlog_->unfinished(); }
+  /// Those of all groups that share memory with the buffers, in the order of their calls.
+  static Tasks receives_into(const Buffers& buffers, uint64_t below_call = UINT64_MAX);
   /// One whose callbacks are running or bound to run, or else null.
   static std::shared_ptr<Task> task_with_due_callbacks(const std::vector<std::shared_ptr<SharedGroup>>& groups);
   void note_replaced_data(Task& task);

@@ -48,7 +48,7 @@ void bind_signals(pybind11::module_& module) {
   module.attr("MIN_CTRL_C_GAP") = to_seconds(python::kMinCtrlCGap);
   module.def("keep_last_calls", SharedGroup::keep_last_calls, WithoutGil());
   pybind11::class_<Hold>(module, "Hold", pybind11::module_local())
-      .def(pybind11::init<bool>())
+      .def(pybind11::init<bool, double>())
       .def(
           "is_ready_within", [](Hold& hold, double seconds) { return hold.is_ready_within(from_seconds(seconds)); },
           WithoutGil())

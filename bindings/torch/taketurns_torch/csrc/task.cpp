@@ -9,7 +9,6 @@
 
 #include "backward.h"
 #include "completer.h"
-#include "detours.h"
 #include "hold.h"
 #include "sole_wait.h"
 
@@ -217,8 +216,7 @@ void Task::note_python_callback() {
 void Task::return_to_tensors() {
   let_go();
   if (!is_receive()) return;
-  end_detours_over(buffers_, number_);
-  end_detour(*this);
+  end_detour();
   if (pytorch::has_ended(operation())) write_back();
 }
 
@@ -234,8 +232,12 @@ void Task::check_success() const {
 }
 
 void Task::write_back() {
-  if (is_receive()) end_detours_over(buffers_, number_);
-  if (is_receive()) end_detour(*this);
+  if (is_receive()) end_detour();
+  if (is_receive() && buffers_.has_staging()) {  // An earlier message must not be copied over this one.
+    for (const auto& earlier : SharedGroup::receives_into(buffers_, number_)) {
+      if (pytorch::has_ended(earlier->operation())) earlier->write_back();
+    }
+  }
   std::call_once(written_back_, [this] {
     copies_end_within(kForever);
     try {

@@ -75,8 +75,14 @@ class Task : public std::enable_shared_from_this<Task> {
   bool hold();
   bool is_held() const { return is_held_; }
   void let_go();
-  /// Lets go of it and ends its detour, or writes its results back if it has ended.
+  /// For a receive. Returns false if it must be tried again, since data is moving or is about to. One with a staging
+  /// tensor needs no other memory, but counts as on a detour too.
+  bool begin_detour();
+  /// Lets go of it. A receive then goes on in its tensor, or its message is copied there, once no data is moving. If
+  /// the tensor's memory has gone meanwhile, this aborts the group instead.
   void return_to_tensors();
+  /// A call must not overtake the earlier receives that write its memory. So this returns those.
+  static void end_detours_over(const Buffers& buffers, uint64_t below_call = UINT64_MAX);
 
   /// See SharedGroup::note_doubt().
   void keep_results_if_it_fails() { keeps_results_ = true; }
@@ -100,6 +106,8 @@ class Task : public std::enable_shared_from_this<Task> {
   bool await_end(Duration limit, Operation::Counted counted);
   /// Takes the step once the task has ended, and is not held.
   void after_end(Step step);
+  void end_detour();
+  bool try_to_end_detour();
   void settle();
   void check_success() const;
   void release_storages();
@@ -129,6 +137,10 @@ class Task : public std::enable_shared_from_this<Task> {
   std::atomic<bool> is_future_in_cpp_ = false;
   std::atomic<bool> is_awaited_with_others_ = false;
   std::atomic<bool> keeps_results_ = false;
+
+  std::mutex detour_mutex_;
+  std::atomic<bool> is_on_detour_ = false;
+  std::unique_ptr<std::byte[]> detour_;  // It stands for a tensor that is written in place.
 
   mutable std::mutex mutex_;
   SteadyCondition finishing_;
