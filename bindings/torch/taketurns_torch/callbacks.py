@@ -35,6 +35,7 @@ class _Origin:
     works: tuple[weakref.ref[Any], ...] = ()
     turns: tuple[Turn, ...] = ()
     seen_done_by: int | None = None  # The thread that has completed it, or waited for it.
+    is_collected: bool = False  # PyTorch then does not know its devices.
 
     def is_known_to_be_done(self) -> bool:
         """Whether this thread's own calls show that, so that it holds on every rank."""
@@ -115,7 +116,7 @@ def _passing_sources_on(original: Callable[..., Any]) -> Callable[..., Any]:
             is_bound_to_end = len(origins) == len(futures) and all(each.needs_only_collectives for each in origins)
             works = tuple(work for each in origins for work in each.works)
             turns = tuple(turn for each in origins for turn in each.turns)
-            _set_origin(collected, _Origin(sources, is_bound_to_end, works, turns))
+            _set_origin(collected, _Origin(sources, is_bound_to_end, works, turns, is_collected=True))
         return collected
 
     return collect_all
@@ -133,9 +134,12 @@ def _with_kernels(origin: _Origin, stream: torch.Stream | None, callback: Callab
     """
     if stream:
         outer = torch.accelerator.current_stream(stream.device)  # It follows the future, which may be the program's.
-        if outer != stream:
+        if outer != stream and not origin.sources:
             stream.wait_stream(outer)
         torch.accelerator.set_stream(stream)
+    elif not origin.is_collected:
+        for device in origin.devices:
+            extension.load().leave_busy_stream(device)
     try:
         return callback(future)
     finally:

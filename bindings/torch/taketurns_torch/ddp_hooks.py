@@ -147,6 +147,7 @@ def _finishing_its_callbacks(original: Callable[..., bool]) -> Callable[..., boo
         with turns.waiting_for_the_group():
             start, result = time.monotonic(), original(self, *arguments, **options)
         if result:
+            races.after_a_wait()
             limit = _seconds(*arguments, **options)
             end = start + limit
             if not (turns.finish(lambda turn: turn.follows(self), end) and turns.await_others(self, end)):

@@ -12,7 +12,7 @@ from typing import Any
 from torch.distributed import distributed_c10d as c10d
 
 from . import extension, held_signals
-from .lookup import native_group
+from .lookup import is_ours_alone, native_group
 
 _COLLECTIVES = ("all_gather", "all_reduce", "all_to_all", "barrier", "broadcast", "gather", "reduce", "scatter")
 
@@ -50,6 +50,13 @@ def _ours(given: dict[str, Any]) -> Any:
     return native_group(group) if group is None or isinstance(group, c10d.ProcessGroup) else None
 
 
+def _will_block(given: dict[str, Any]) -> bool:
+    if given.get("async_op") or _ours(given) is None:
+        return False
+    group = given.get("group") or c10d.GroupMember.WORLD
+    return is_ours_alone(group) and group not in c10d._world.pg_coalesce_state
+
+
 def _noting_failure(function: Callable[..., Any]) -> Callable[..., Any]:
     calls_so_far = extension.load().calls_of_this_thread
     names = list(inspect.signature(function).parameters)
@@ -57,7 +64,7 @@ def _noting_failure(function: Callable[..., Any]) -> Callable[..., Any]:
     def call(*arguments: Any, **options: Any) -> Any:
         before = calls_so_far()
         try:
-            if held_signals.is_put_off() and not (given := _by_name(names, arguments, options)).get("async_op"):
+            if held_signals.is_put_off() and _will_block(given := _by_name(names, arguments, options)):
                 held_signals.run_before_a_blocking_call(_ours(given))
             return function(*arguments, **options)
         except BaseException:

@@ -16,7 +16,6 @@ import dis
 import functools
 import inspect
 import itertools
-import logging
 import os
 import signal
 import sys
@@ -40,11 +39,10 @@ _ROOM_FOR_SIGACTION = 512
 class _Held:
     """The signals that have come and wait for their handlers."""
 
-    handlers: dict[int, Callable[[], Any]] = dataclasses.field(default_factory=dict)
+    frames: dict[int, FrameType | None] = dataclasses.field(default_factory=dict)  # Where each has come.
     holds: int = 0
     thread: int | None = threading.main_thread().ident  # The one that holds them.
     first_ctrl_c: float = 0.0
-    for_loops: dict[int, Callable[[], Any]] = dataclasses.field(default_factory=dict)  # Each gives one to its loop.
     is_put_off: bool = False
     stands: int = 0  # How often the program has stood still in vain since a handler last ran.
     next_stand: float = 0.0  # It may do so again from this time on,
@@ -60,16 +58,16 @@ class _Wrapper:
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
         if number == signal.SIGINT and _is_second_ctrl_c():
-            _held.handlers.pop(number, None)
+            _held.frames.pop(number, None)
             interrupts.abort_busy_groups()
             self.handler(number, frame)
             raise KeyboardInterrupt
-        _held.handlers[number] = functools.partial(self.handler, number, frame)
+        _held.frames[number] = frame
         _release()
 
 
 def _is_second_ctrl_c() -> bool:
-    if signal.SIGINT in _held.handlers:
+    if signal.SIGINT in _held.frames:
         return bool(time.monotonic() - _held.first_ctrl_c >= extension.load().MIN_CTRL_C_GAP)
     _held.first_ctrl_c = time.monotonic()
     return False
@@ -89,74 +87,69 @@ def hold() -> Iterator[None]:
         _release()
 
 
-def _release() -> None:
-    if _held.handlers and not _held.holds:
-        _try(_run_handlers)
-
-
-def run_in_loop(loop: Any, number: int, handler: Callable[[], Any]) -> None:
-    _held.for_loops[number] = functools.partial(loop.call_soon_threadsafe, run_in_loop, loop, number, handler)
-    _try(lambda: (_held.for_loops.pop(number, None), handler()))
-
-
-def _try(run: Callable[[], Any]) -> None:
-    """Calls it once no tensor can change, or else puts the handlers off."""
-    native, is_ready = extension.load(), False
-    patience = min(_PATIENCE * 2 ** min(_held.stands, 16), native.shortest_timeout() * _PART_OF_A_TIMEOUT)
-    tensors = native.Hold(_held.stands > 0 and time.monotonic() >= _held.next_stand, patience)
+def _release(*_: Any) -> None:
+    if _held.holds or not (_held.frames or _held.is_put_off):
+        return
+    tensors, is_ready = _begin_hold(), False
     try:
         try:
             _held.holds += 1
-            is_ready = _stand_still(tensors, patience)
+            is_ready = _stand_still(tensors)
         finally:
             _held.holds -= 1
             _held.is_put_off = not is_ready
             if not is_ready:
                 tensors.put_off(_listen_for_a_reminder())
         if is_ready:
-            _held.stands = 0
-            run()
+            tensors.take_up(len(_held.frames) <= 1)
+            _run_first_handler()
     finally:
         tensors.end()
-    if is_ready and (_held.handlers or _held.for_loops):  # They have waited for the same calls.
-        _remind()
+        if is_ready and _held.frames:  # Each runs even if another raises, and follows that one's calls.
+            _release()
 
 
-def _stand_still(tensors: Any, patience: float) -> bool:
-    """That keeps the handlers' place among the program's calls, and lets calls that always overlap run out.
+def run_in_loop(loop: Any, handler: Callable[[], Any]) -> None:
+    tensors = _begin_hold()
+    try:
+        handler() if _stand_still(tensors) else loop.call_later(_STEP, run_in_loop, loop, handler)
+    finally:
+        tensors.end()
 
-    Each stand may be twice as long as the last, and the program goes on for as long as it has stood.
-    """
-    start, step = time.monotonic(), 0.0
+
+def _patience() -> float:
+    """Each stand may be twice as long as the last."""
+    return float(min(_PATIENCE * 2 ** min(_held.stands, 16), extension.load().shortest_timeout() * _PART_OF_A_TIMEOUT))
+
+
+def _begin_hold() -> Any:
+    return extension.load().Hold(_held.stands > 0 and time.monotonic() >= _held.next_stand, _patience())
+
+
+def _stand_still(tensors: Any) -> bool:
+    """That keeps the handlers' place among the program's calls, and lets calls that always overlap run out."""
+    start, step, patience = time.monotonic(), 0.0, _patience()
     while not tensors.is_ready_within(step):
-        step = _STEP
+        step, now = _STEP, time.monotonic()
         if not (obstacle := tensors.obstacle()):
             continue
         if start < _held.next_stand or obstacle <= _held.calls_stood_for:
             return False
-        if time.monotonic() - start >= patience:
+        if now - start >= patience or tensors.used_part_of_timeout() >= _PART_OF_A_TIMEOUT:
             if not _held.stands:
-                logging.getLogger(__package__).warning(
-                    "taketurns: a signal handler is put off until this rank's collectives and callbacks have ended"
-                )
+                extension.load().warn("a signal handler is put off until this rank's calls and callbacks have ended")
             _held.stands += 1
-            _held.next_stand, _held.calls_stood_for = time.monotonic() + patience, extension.load().last_call()
+            _held.next_stand, _held.calls_stood_for = now + (now - start), extension.load().last_call()
             return False
+    _held.stands = 0
     return True
 
 
 def _listen_for_a_reminder() -> int:
     """Returns the signal by which the backend is to wake the main thread."""
-    free = (each for each in _REMINDERS if _signal.getsignal(each) in (signal.SIG_DFL, signal.SIG_IGN, _remind))
-    _signal.signal(number := next(free, signal.SIGRTMAX), _remind)
+    free = (each for each in _REMINDERS if _signal.getsignal(each) in (signal.SIG_DFL, signal.SIG_IGN, _release))
+    _signal.signal(number := next(free, signal.SIGRTMAX), _release)
     return number
-
-
-def _remind(*_: Any) -> None:
-    while _held.for_loops:
-        with contextlib.suppress(RuntimeError):  # The loop is closed.
-            _held.for_loops.popitem()[1]()
-    _release()
 
 
 def is_put_off() -> bool:
@@ -165,18 +158,20 @@ def is_put_off() -> bool:
 
 def run_before_a_blocking_call(group: Any) -> None:
     """The call would wait for the group's earlier ones anyway. So the handlers need not lose their place to it."""
-    if group is not None and not _held.holds and threading.current_thread() is threading.main_thread():
+    if not _held.holds and threading.current_thread() is threading.main_thread():
         extension.load().await_collectives(group)
 
 
-def _run_handlers() -> None:
+def _run_first_handler() -> None:
+    """As Python does, it takes the handler that the signal has now, if any."""
     modules = {frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe())}
-    with contextlib.ExitStack() as handlers:  # Each runs even if another raises.
-        if "torch.distributed.c10d_logger" in modules:  # The call that they interrupt stays the program's last.
-            handlers.callback(extension.load().keep_last_calls())
-        due, _held.handlers = _held.handlers, {}
-        for handler in reversed(due.values()):
-            handlers.callback(handler)
+    with contextlib.ExitStack() as after:
+        if "torch.distributed.c10d_logger" in modules:  # The call that it interrupts stays the program's last.
+            after.callback(extension.load().keep_last_calls())
+        for number in list(_held.frames)[:1]:
+            frame, handler = _held.frames.pop(number), _unwrapped(_signal.getsignal(number))
+            if callable(handler):
+                handler(number, frame)
 
 
 def _only_watches_workers(handler: Any) -> bool:
@@ -192,7 +187,7 @@ def _only_wakes_a_loop(handler: Any) -> bool:
 
 
 def _wrapped(handler: Any) -> Any:
-    if not callable(handler) or handler is signal.default_int_handler or handler is _remind:
+    if not callable(handler) or handler is signal.default_int_handler or handler is _release:
         return handler
     if isinstance(handler, _Wrapper) or _only_watches_workers(handler) or _only_wakes_a_loop(handler):
         return handler
@@ -200,13 +195,13 @@ def _wrapped(handler: Any) -> Any:
 
 
 def _unwrapped(handler: Any) -> Any:
-    return handler.handler if isinstance(handler, _Wrapper) else _signal.SIG_DFL if handler is _remind else handler
+    return handler.handler if isinstance(handler, _Wrapper) else _signal.SIG_DFL if handler is _release else handler
 
 
 def _set_handler(number: int, handler: Any) -> Any:
     previous = _signal.signal(number, _wrapped(handler))
-    if previous is _remind:  # It must move to another signal, or come back.
-        _remind()
+    if previous is _release:  # It must move to another signal, or come back.
+        _release()
     return _unwrapped(previous)
 
 

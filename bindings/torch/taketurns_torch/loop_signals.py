@@ -22,7 +22,7 @@ def _handle_signal(loop: Any, number: int) -> None:
         if (handle := loop._signal_handlers.get(number)) and not handle.cancelled():
             handle._run()
 
-    loop.call_soon(held_signals.run_in_loop, loop, number, run)
+    loop.call_soon(held_signals.run_in_loop, loop, run)
 
 
 def _wrap_class(kind: Any) -> None:
@@ -34,7 +34,7 @@ def _wrap_class(kind: Any) -> None:
         if inspect.iscoroutinefunction(callback) or inspect.iscoroutine(callback):  # The loop refuses it.
             original(loop, sig, callback, *arguments)
         else:
-            original(loop, sig, held_signals.run_in_loop, loop, sig, functools.partial(callback, *arguments))
+            original(loop, sig, held_signals.run_in_loop, loop, functools.partial(callback, *arguments))
 
     if not issubclass(kind, asyncio.BaseEventLoop) and not hasattr(original, "__wrapped__"):
         kind.add_signal_handler = add_signal_handler

@@ -10,6 +10,7 @@ import collections
 import contextlib
 import dataclasses
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -22,6 +23,7 @@ _Envelope = tuple[bool, int, int]  # Whether it is a send, its peer and its tag.
 _Channel = tuple[str, _Envelope | None]
 _ANY_PEER, _SOME_PEER = -1, -2
 _MAX_CHANNELS = 4096  # A program may take new tags in each step.
+_PATIENCE = 5.0  # Seconds.
 _lock = threading.RLock()
 _models_so_far: collections.Counter[weakref.ref[Any] | None] = collections.Counter()  # By the default group.
 
@@ -57,11 +59,13 @@ class Model:
         self.of_this_pass = _Channels()
         self.beside_callbacks = _Channels()  # Those that any pass has used while a callback was outstanding.
         self.failure: str | None = None
+        self.has_new_channel = False  # In this pass, on either side.
+        self.has_waited_in_vain = False
 
     @contextlib.contextmanager
     def running_its_hook(self, begins_a_pass: bool) -> Iterator[None]:
         if begins_a_pass:
-            self.of_this_pass, self.failure = _Channels(), None
+            self.of_this_pass, self.failure, self.has_new_channel = _Channels(), None, False
             self._limit_memory()
         with _lock:
             _this_thread.models.add(self)
@@ -174,6 +178,27 @@ def _before_a_call(group: str, backend: str, message: _Envelope | None) -> None:
         _meet_the_other_ranks(callback, group)
 
 
+def after_a_wait() -> None:
+    """A message from the other side of another rank may be meant for that side here, which has yet to ask for it.
+
+    So where a channel is new, this gives that side time to show the race before the program sees the message.
+    """
+    callback, are_from_callbacks = _this_thread.callback, extension.load().labels_received()
+    if not (model := callback.model if callback else _this_thread.hook) or not model.has_new_channel:
+        return
+    if all(is_from_one == bool(callback) for is_from_one in are_from_callbacks):
+        return
+    end = time.monotonic() + _PATIENCE
+    with turns.waiting_for_the_group():
+        while (turns.is_beside_the_pass() if callback else model.unfinished) and not model.failure:
+            model.has_waited_in_vain |= time.monotonic() > end
+            if model.has_waited_in_vain:
+                return
+            time.sleep(0.001)
+    if model.failure:
+        raise torch.distributed.DistBackendError(model.failure)
+
+
 def _meet_the_other_ranks(callback: Attachment, group: str) -> None:
     """On another rank, the pass may have taken this call's place before the callback there could see the race."""
     text = f"the callback {callback.label} of a DDP hook makes a collective in a Gloo group, but not on every rank"
@@ -193,11 +218,13 @@ def _note(channel: _Channel, callback: Attachment | None, models: weakref.WeakSe
             if callback and not is_the_pass and model is callback.model:
                 races |= callback.overtaken.meets(channel) or any(each.used.meets(channel) for each in others)
                 callback.used.note(channel)
+                model.has_new_channel |= channel not in model.of_callbacks
                 model.of_callbacks.note(channel)
                 others = [each for each in others if each.number < callback.number]  # Not all run in turns.
             elif others or model.has_turns():
                 earlier_uses = [model.used_at_once.get(each.function) for each in others]
                 races |= any(each and each.meets(channel) for each in [model.of_callbacks, *earlier_uses])
+                model.has_new_channel |= channel not in model.beside_callbacks
                 model.beside_callbacks.note(channel)
             elif not callback:
                 model.of_this_pass.note(channel)

@@ -144,6 +144,11 @@ def is_in_a_turn() -> bool:
     return _this_thread.turn is not None
 
 
+def is_beside_the_pass() -> bool:
+    """Whether this thread is in a turn for which neither its hook nor the end of backward() has waited yet."""
+    return (turn := _this_thread.turn) is not None and not turn.may_communicate.is_set()
+
+
 def stream_of_this_turn() -> torch.Stream | None:
     return turn.stream if (turn := _this_thread.turn) else None
 

@@ -35,5 +35,5 @@ def install() -> None:
                 frames.set_code_exec_strategy(code, skip)
     # A signal can come in the middle of a compiled function, so this goes for all that its handler calls.
     skip_all = frames._FrameExecStrategy(frames._FrameAction.SKIP, frames._FrameAction.SKIP)
-    for handler in (held_signals._Wrapper.__call__, held_signals._remind):
+    for handler in (held_signals._Wrapper.__call__, held_signals._release):
         frames.set_code_exec_strategy(handler.__code__, skip_all)

@@ -18,7 +18,7 @@ import ranks
 import torch
 import torch.distributed as dist
 from ranks import hear, tell
-from taketurns_torch import elastic
+from taketurns_torch import elastic, held_signals
 from test_interrupts import once_blocked, start
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
 
@@ -415,3 +415,24 @@ def move_a_receives_storage(way, arrives_within):
 @pytest.mark.parametrize("way", ["shared", "freed"])
 def test_a_receive_fails_if_a_handler_takes_its_memory_away(way, arrives_within):
     ranks.run(move_a_receives_storage, 2, way, arrives_within)
+
+
+def signal_beside_a_send(way):
+    rank, _ = start()
+    held_signals._PATIENCE, weights, seen = 0.1, torch.ones(1 << 20), []
+    if rank == 1:
+        hear("signalled")
+        dist.recv(weights, 0)
+        assert weights.unique() == 1
+        return
+    signal.signal(signal.SIGUSR1, lambda *_: (weights.share_memory_() if way == "shares" else None, weights.zero_()))
+    work = dist.isend(weights, 1)
+    work.get_future().then(lambda _: seen.append(weights.min()))
+    signal.raise_signal(signal.SIGUSR1)
+    tell("signalled")
+    assert work.wait() and seen == [1] and weights.unique() == 0
+
+
+@pytest.mark.parametrize("way", ["writes", "shares"])
+def test_a_handler_follows_a_pending_send_and_its_callback(way):
+    ranks.run(signal_beside_a_send, 2, way)

@@ -11,7 +11,7 @@ import pytest
 import ranks
 import torch
 import torch.distributed as dist
-from taketurns_torch import named_groups
+from taketurns_torch import named_groups, races
 from test_callbacks import start
 from test_ddp_hooks import backward, check_gradients, model_with
 
@@ -144,6 +144,35 @@ def race_from_the_first_call():
 
 def test_backward_raises_although_the_program_ignores_the_errors_of_a_race():
     ranks.run(race_from_the_first_call, 2)
+
+
+def take_the_other_sides_message(patience):
+    """The same race, whose first calls take each other's messages before either rank's second call."""
+    rank, wrong, races._PATIENCE = start(), [], patience
+
+    def check(value, is_late):
+        time.sleep(is_late)
+        if (got := exchange(value, None, "single")) != value:
+            wrong.append(got)
+
+    def hook(_, bucket):
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        future.add_done_callback(lambda _: check(100, rank == 1))
+        check(1, rank == 0)
+        return future.then(lambda done: done.value()[0])
+
+    with pytest.raises(RuntimeError, match="races with the backward pass"):
+        backward(model_with(hook))
+    assert not wrong
+
+
+def test_a_race_from_the_first_call_raises_before_any_wrong_message():
+    ranks.run(take_the_other_sides_message, 2, ranks.PATIENCE)
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue")
+def test_a_race_from_the_first_call_raises_first_however_late_the_second_call_is():
+    ranks.run(take_the_other_sides_message, 2, 0.0)
 
 
 def race_behind_many_tags():

@@ -1,5 +1,6 @@
 """A callback's collective is paired by the order of the calls, and fails unless that finds its counterpart."""
 
+import contextlib
 import random
 import signal
 import threading
@@ -308,3 +309,35 @@ def overlap_buckets(builtin_hook):
 @pytest.mark.parametrize("builtin_hook", [None, "FP16_COMPRESS"])
 def test_ddps_own_cpp_waits_for_no_future(builtin_hook):
     ranks.run(overlap_buckets, 2, builtin_hook)
+
+
+def swap_the_first_call_on_an_own_future():
+    """Rank 0's callback runs at once. Rank 1's is still to come when it makes its plain call."""
+    rank, total, future = start(), torch.tensor([100.0]), torch.futures.Future()
+    future.set_result(None) if rank == 0 else None
+    as_cpp_does(torch._C.Future.add_done_callback, future, lambda _: rank == 0 and dist.all_reduce(torch.ones(1)))
+    if rank == 1:
+        with contextlib.suppress(dist.DistBackendError):
+            dist.all_reduce(total)
+            assert total == 200
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_a_callback_from_cpp_on_the_programs_own_future_does_not_swap_with_the_next_call():
+    ranks.run(swap_the_first_call_on_an_own_future, 2)
+
+
+def sum_on_two_threads():
+    """The threads come in another order on each rank."""
+    rank, totals = start(), [torch.ones(1), torch.tensor([100.0])]
+    for total in totals[:: 1 if rank else -1]:
+        (thread := threading.Thread(target=dist.all_reduce, args=[total])).start()
+        thread.join()
+    with contextlib.suppress(dist.DistBackendError):
+        dist.barrier()
+        assert totals == [2, 200]
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_the_sums_of_the_programs_own_threads_are_not_swapped():
+    ranks.run(sum_on_two_threads, 2)

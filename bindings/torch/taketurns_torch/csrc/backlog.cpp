@@ -7,7 +7,7 @@ namespace taketurns::pytorch {
 void Backlog::add(Task& task) {
   std::unique_lock lock(mutex_);
   const ByCall::value_type entry(task.number(), task.weak_from_this());
-  if (task.is_receive()) receives_.insert(entry);
+  if (!task.is_collective()) (task.is_receive() ? receives_ : sends_).insert(entry);
   if (task.is_receive()) receives_memory_.add(task.number(), task.buffers().uses().front().footprint);
   if (task.is_collective() || task.buffers().has_staging()) unfinished_.insert(entry);
   if (!task.is_collective()) {
@@ -49,6 +49,7 @@ void Backlog::follow_message(const Task& message) {
 
 void Backlog::note_written_back(const Task& task) {
   const std::lock_guard lock(mutex_);
+  sends_.erase(task.number());
   receives_.erase(task.number());
   unsettled_.erase(task.number());
   for (FootprintIndex* index : {&receives_memory_, &staged_outputs_, &outputs_in_place_, &inputs_in_place_})

@@ -27,6 +27,7 @@ class Backlog : public std::enable_shared_from_this<Backlog> {
 
   /// The collectives, and the messages with futures or staging tensors.
   Tasks unfinished() const { return list(unfinished_); }
+  Tasks sends() const { return list(sends_); }
   Tasks receives() const { return list(receives_); }
   /// Those that share memory with the buffers.
   Tasks receives_into(const Buffers& buffers) const;
@@ -55,6 +56,7 @@ class Backlog : public std::enable_shared_from_this<Backlog> {
 
   mutable std::mutex mutex_;  // No task is freed under it, since freeing a tensor can need the GIL.
   ByCall unfinished_;
+  ByCall sends_;
   ByCall receives_;
   FootprintIndex receives_memory_;
   ByCall unsettled_;

@@ -54,6 +54,13 @@ void await_kernels(const std::string& device, const std::vector<Source>& sources
   }
 }
 
+/// PyTorch gives a callback any stream of its pool, and restores the thread's own afterwards.
+void leave_busy_stream(const std::string& device) {
+  c10::Stream stream = current_stream(c10::Device(device));
+  exchange_if_busy(stream, 0);
+  c10::impl::getDeviceGuardImpl(stream.device_type())->exchangeStream(stream);
+}
+
 void await_together(const std::vector<Source>& sources) {
   const pybind11::gil_scoped_release without_gil;
   for (const Source& source : sources) {
@@ -133,6 +140,8 @@ void bind_futures(pybind11::module_& module) {
   });
   module.def("call_noting_sources", call_noting_sources);
   module.def("await_kernels", await_kernels, WithoutGil());
+  module.def("leave_busy_stream", leave_busy_stream, WithoutGil());
+  module.def("labels_received", [] { return std::exchange(Work::labels_received, {}); });
   module.def("is_in_nested_pass", is_in_nested_pass);
   module.def("note_demand", note_demand);
   module.def("wait_for_future", wait_for_future);

@@ -10,6 +10,8 @@ namespace taketurns::pytorch {
 namespace {
 
 constexpr Duration kHoldCheck = std::chrono::microseconds(500);
+/// A receive cannot take a detour just after its call, nor once it has matched a message, whose sender may be late.
+constexpr Duration kUsualReceive = std::chrono::seconds(1);
 
 struct Holds {
   std::mutex mutex;
@@ -27,8 +29,8 @@ struct Holds {
 
 /// A task that has ended gets its result now, or else it could while the handlers run.
 bool is_in_the_way(Task& task) {
-  if (!task.has_ended()) return task.is_collective() && (task.has_future() || !task.buffers().uses().empty());
-  if (!task.is_collective() && task.is_held()) return false;
+  if (!task.has_ended()) return !task.is_receive() && (task.has_future() || !task.buffers().uses().empty());
+  if (task.is_receive() && task.is_held()) return false;
   task.write_back();
   return task.has_future() && !task.is_held() && !task.is_finished();
 }
@@ -55,28 +57,35 @@ bool Hold::is_ready_within(Duration limit) {
     const uint64_t calls = holds.new_calls;
     const bool is_any_beginning = holds.admitted.use_count() > 1 && holds.is_closed();
     obstacle_.reset();
-    find_obstacle(true);
+    find_obstacle(false);
     // A late rank may need what the callback of a receive does, so those are held last.
     const bool are_receives_held = !obstacle_ && secure_receives();
-    find_obstacle(false);
+    find_obstacle(true);
     // A callback may have started a call in a group that has been looked at, and returned since.
     if (are_receives_held && !obstacle_ && !is_any_beginning && calls == holds.new_calls) break;
     if (std::chrono::steady_clock::now() >= end) return false;
   }
   holds.closed_until = std::chrono::steady_clock::now() + patience_;
-  holds.reminder = 0;
-  overtaking_calls_ = std::exchange(holds.overtaking_calls, {});
   const std::lock_guard lock(holds.mutex);
   cuts_chains_ = false;
   return true;
 }
 
-void Hold::find_obstacle(bool among_collectives) {
+double Hold::used_part_of_timeout() const {
+  return to_seconds(std::chrono::steady_clock::now() - obstacle_->start()) / to_seconds(obstacle_->group().timeout());
+}
+
+void Hold::note_obstacle(const std::shared_ptr<Task>& task) {
+  if (!obstacle_ || task->number() < obstacle_->number()) obstacle_ = task;
+}
+
+void Hold::find_obstacle(bool among_receives) {
+  const auto is_obstacle = [&](const auto& task) {
+    return task->is_receive() == among_receives && is_ours(*task) && is_in_the_way(*task);
+  };
   for (const auto& group : SharedGroup::all()) {
-    for (const auto& task : group->unfinished()) {
-      if (task->is_collective() != among_collectives || !is_ours(*task) || !is_in_the_way(*task)) continue;
-      if (!obstacle_ || task->number() < obstacle_->number()) obstacle_ = task;
-      break;
+    for (const Tasks& tasks : {group->unfinished(), group->backlog().sends()}) {
+      if (const auto found = std::ranges::find_if(tasks, is_obstacle); found != tasks.end()) note_obstacle(*found);
     }
   }
 }
@@ -97,7 +106,9 @@ bool Hold::secure_receives() {
     if (!is_in_an_outer_hold) receive->return_to_tensors();
     return true;
   });
-  return std::all_of(posted.rbegin(), posted.rend(), [](const auto& receive) { return receive->begin_detour(); });
+  const auto stuck = std::find_if_not(posted.rbegin(), posted.rend(), std::mem_fn(&Task::begin_detour));
+  if (stuck != posted.rend() && std::chrono::steady_clock::now() - start_ > kUsualReceive) note_obstacle(*stuck);
+  return stuck == posted.rend();
 }
 
 Tasks Hold::let_go() {
@@ -122,6 +133,12 @@ void Hold::put_off(int reminder) {
   if (!obstacle_ || obstacle_->is_finished()) on_finish(obstacle());
 }
 
+void Hold::take_up(bool is_last_handler) {
+  auto& holds = per_process<Holds>();
+  holds.reminder = 0;
+  overtaking_calls_ = is_last_handler ? std::exchange(holds.overtaking_calls, {}) : holds.overtaking_calls;
+}
+
 // The first call takes effect at once, and the second ends a sleep.
 void Hold::on_finish(uint64_t call) {
   const auto& holds = per_process<Holds>();
@@ -143,8 +160,15 @@ std::string Hold::label_collective(const SharedGroup& group) {
   return {};
 }
 
+bool Hold::has_one_on_this_thread() {
+  auto& holds = per_process<Holds>();
+  if (!holds.has_any) return false;
+  const std::lock_guard lock(holds.mutex);
+  return std::ranges::count(holds.active, std::this_thread::get_id(), &Hold::thread_) > 0;
+}
+
 std::shared_ptr<void> Hold::admit_collective() {
-  if (can_run_handlers() || Callback::current() != nullptr) return nullptr;
+  if (has_one_on_this_thread() || Callback::current() != nullptr) return nullptr;
   for (const auto& holds = per_process<Holds>();; std::this_thread::sleep_for(kHoldCheck)) {
     if (std::shared_ptr<void> admitted = holds.admitted; !holds.is_closed()) return admitted;
   }
@@ -163,8 +187,8 @@ void Hold::on_call(const std::shared_ptr<Task>& task) {
 // Any of the handlers' own waits may be for a rank that waits for an answer to its message. And any callback may be the
 // one to complete a program's own future.
 void Hold::on_wait() {
+  if (!has_one_on_this_thread()) return;
   auto& holds = per_process<Holds>();
-  if (!holds.has_any || !can_run_handlers()) return;
   Tasks followed;
   std::unique_lock lock(holds.mutex);
   for (const Hold* const hold : holds.active)

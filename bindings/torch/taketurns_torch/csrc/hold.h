@@ -5,10 +5,11 @@
 
 namespace taketurns::pytorch {
 
-/// Handlers may run once no collective is pending and no callback is running. A posted receive may never end, so it is
-/// held instead: it goes on a detour, and its future stays open, until the hold ends or the program asks for it.
+/// Handlers may run once no collective or send is pending, and no callback is running. A posted receive may never end,
+/// so it is held instead: it goes on a detour, and its future stays open, until the hold ends or the program asks for
+/// it.
 ///
-/// Only the main thread makes holds, and they nest. These are called without the GIL.
+/// Holds nest. These are called without the GIL.
 class Hold {
  public:
   /// A chain of callbacks need never end. To cut it, this holds the futures of the collectives that they start next.
@@ -19,13 +20,15 @@ class Hold {
 
   /// Returns whether the handlers may run. It polls, since the program is in no wait that Ctrl-C should abort.
   bool is_ready_within(Duration limit);
-  /// The number of the oldest call that was in the way, or zero. A message whose data is moving does not count, since
-  /// it needs nothing more of any program.
+  /// The number of the oldest call that was in the way, or zero.
   uint64_t obstacle() const { return obstacle_ ? obstacle_->number() : 0; }
+  /// How old that call is, as a part of its group's timeout.
+  double used_part_of_timeout() const;
   void end();
 
-  /// The handlers are put off, until a hold is ready. The main thread gets this signal once the obstacle has finished.
+  /// The handlers are put off until take_up(). The main thread gets this signal once the obstacle has finished.
   void put_off(int reminder);
+  void take_up(bool is_last_handler);
   static void on_finish(uint64_t call);
   /// Call it for each collective. A handler whose rank has made some while it was put off has lost its place among
   /// them, so its own get a label. The others get an empty one.
@@ -38,13 +41,17 @@ class Hold {
 
  private:
   bool is_ours(const Task& task) const;
-  /// Looks at the collectives, or else at the messages.
-  void find_obstacle(bool among_collectives);
+  static bool has_one_on_this_thread();
+  void note_obstacle(const std::shared_ptr<Task>& task);
+  /// Looks at the receives, or else at all other calls.
+  void find_obstacle(bool among_receives);
   bool secure_receives();
   /// Returns the tasks that it held.
   Tasks let_go();
 
   const uint64_t last_call_ = Task::last_number();
+  const Time start_ = std::chrono::steady_clock::now();
+  const std::thread::id thread_ = std::this_thread::get_id();
   const Duration patience_;
   std::shared_ptr<Task> obstacle_;
   std::map<std::string, int> overtaking_calls_;

@@ -120,7 +120,8 @@ bool Mirror::may_launch(Direction direction) const {
 // Only an empty send can succeed before the device has reached it. It then has a source.
 bool Mirror::is_at_rest() const {
   const auto is_idle = [this](Direction way) { return ways_[way].in_flight == 0 && !may_launch(way); };
-  return is_idle(Copier::kToHost) && is_idle(Copier::kToDevice) &&
+  const bool awaits_gate = gate_ && is_finishing_ && !is_stopped();  // The results may be in a staging tensor.
+  return is_idle(Copier::kToHost) && is_idle(Copier::kToDevice) && !awaits_gate &&
          (loaded_ > 0 || is_stopped() || operation_->source() >= 0);
 }
 
@@ -151,7 +152,7 @@ bool Mirror::advance() {
     }
     for (const Direction direction : {Copier::kToHost, Copier::kToDevice}) {
       while (land(direction)) has_moved = true;
-      while (loaded_ > 0 && has_passed_gate() && launch(direction)) has_moved = true;
+      while (has_passed_gate() && loaded_ > 0 && launch(direction)) has_moved = true;
     }
     give_up_hanging_copies();
     if (loaded_ != before) operation_->resume();

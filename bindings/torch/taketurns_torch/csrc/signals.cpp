@@ -53,8 +53,12 @@ void bind_signals(pybind11::module_& module) {
           "is_ready_within", [](Hold& hold, double seconds) { return hold.is_ready_within(from_seconds(seconds)); },
           WithoutGil())
       .def("obstacle", &Hold::obstacle)
+      .def("used_part_of_timeout", &Hold::used_part_of_timeout, WithoutGil())
+      .def("take_up", &Hold::take_up)
       .def("put_off", &Hold::put_off, WithoutGil())
       .def("end", &Hold::end, WithoutGil());
+  // Python's own log may be in the middle of a write that the signal has interrupted.
+  module.def("warn", [](const std::string& text) { LOG(WARNING) << "taketurns: " << text; }, WithoutGil());
   module.def("last_call", Task::last_number);
   module.def("await_collectives", await_collectives, WithoutGil());
   module.def("shortest_timeout", shortest_timeout, WithoutGil());

@@ -9,8 +9,6 @@
 namespace taketurns::pytorch {
 namespace {
 
-/// Futures take CUDA's streams of priority 0 for their callbacks, FSDP those of -1, and Gloo and NCCL those of -3.
-constexpr int kRarePriority = -2;
 constexpr int kStreamsInAPool = 32;
 constexpr int kRelaxedCaptureMode = 2;
 constexpr Duration kLongestStreamCheck = std::chrono::microseconds(200);
@@ -56,14 +54,14 @@ bool await_stream(const c10::Stream& stream, const std::function<bool(Duration)>
 
 bool is_capturing(const c10::Stream& stream) { return says_it_is_capturing(stream); }
 
-c10::Stream pooled_stream(c10::Device device) {
-  return c10::impl::getDeviceGuardImpl(device.type())->getNewStream(device, kRarePriority);
+c10::Stream pooled_stream(c10::Device device, int priority) {
+  return c10::impl::getDeviceGuardImpl(device.type())->getNewStream(device, priority);
 }
 
-void exchange_if_busy(c10::Stream& stream) {
+void exchange_if_busy(c10::Stream& stream, int priority) {
   const BesideCaptures relaxed;
   for (int tries = 0; tries < kStreamsInAPool && (is_capturing(stream) || !stream.query()); ++tries)
-    stream = pooled_stream(stream.device());
+    stream = pooled_stream(stream.device(), priority);
 }
 
 BesideCaptures::BesideCaptures() : mode_(kRelaxedCaptureMode) {

@@ -11,6 +11,8 @@ namespace taketurns::pytorch {
 
 /// A stream that has not done its part for a failed call after this long is taken to hang.
 constexpr Duration kPatienceWithStreams = std::chrono::seconds(10);
+/// Futures take CUDA's streams of priority 0 for their callbacks, FSDP those of -1, and Gloo and NCCL those of -3.
+constexpr int kRarePriority = -2;
 
 c10::Stream current_stream(c10::Device device);
 /// An event behind all that the stream has been given. Free it on the Copier's thread, if that can be: CUDA sets up the
@@ -23,9 +25,9 @@ bool await_stream(const c10::Stream& stream, const std::function<bool(Duration)>
 bool is_capturing(const c10::Stream& stream);
 
 /// PyTorch hands out each stream of its pools again and again, so another user may have given it a kernel that hangs.
-c10::Stream pooled_stream(c10::Device device);
+c10::Stream pooled_stream(c10::Device device, int priority = kRarePriority);
 /// Replaces a stream from pooled_stream() that is busy by one that is not, if there is any.
-void exchange_if_busy(c10::Stream& stream);
+void exchange_if_busy(c10::Stream& stream, int priority = kRarePriority);
 
 /// While any thread captures a graph, CUDA lets no other query an event or allocate, and spoils the capture if one
 /// does. This exempts the thread for as long as it lives. Make one only once a device is in use.

@@ -32,6 +32,7 @@ class Task : public std::enable_shared_from_this<Task> {
   bool is_collective() const { return kind_ == Kind::collective || kind_ == Kind::barrier; }
   bool is_receive() const { return kind_ == Kind::receive; }
   bool is_from_callback() const { return is_from_callback_; }
+  Time start() const { return start_; }
   std::thread::id thread() const { return thread_; }
   SharedGroup& group() const { return *group_; }
   /// The last of its operations. A send or receive has only one.
@@ -125,6 +126,7 @@ class Task : public std::enable_shared_from_this<Task> {
   const Kind kind_;
   const bool is_from_callback_;
   const std::thread::id thread_ = std::this_thread::get_id();
+  const Time start_ = std::chrono::steady_clock::now();
   const uint64_t number_;
   const uint64_t stamp_;
   const Operations operations_;

@@ -46,6 +46,9 @@ class Work final : public c10d::Work {
   /// As wait(), with one timeout for them all.
   static void wait_for_all(std::span<Work* const> works, std::chrono::milliseconds timeout);
 
+  /// For each message that this thread's last wait has received, whether a callback has sent it.
+  static inline thread_local std::vector<bool> labels_received;
+
   /// Lists the works whose futures this thread asks for while it lives. Python's bindings for a work are PyTorch's, so
   /// this is how the backend's own Python code learns whose future it has.
   class FutureRequests {
