@@ -1,5 +1,7 @@
 # A collective moves to other memory when a handler is due
 
+This describes release 0.6. [It has been replaced since](putting-handlers-off.md).
+
 [Holding handlers](holding-handlers.md) left one wrong answer. A handler waited for a stalled sum for 5 s and then ran, and the tensor changed under it if the late rank came just then.
 No length of wait can be right, since the late rank may need the handler. So the call has to go on somewhere else.
 

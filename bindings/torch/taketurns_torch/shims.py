@@ -46,15 +46,19 @@ def _naming_a_cpu_backend(original: Callable[[Any], str]) -> Callable[[Any], str
     return backend_name
 
 
-def _validating_as_with_gloo(original: Callable[..., Any]) -> Callable[..., Any]:
-    """Under any other name, Lightning validates in inference mode, and what a model caches then cannot be trained."""
+def _passing_for_gloo(original: Callable[..., Any]) -> Callable[..., Any]:
+    """Under any other name, Lightning validates in inference mode, and what a model caches then cannot be trained.
+
+    And a ShardedTensor gathers on an accelerator, which the host may lack.
+    """
 
     @functools.wraps(original)
     def get_backend(group: Any = None) -> Any:
         if torch.compiler.is_compiling():  # It cannot trace a look at the caller.
             return original(group)
         is_lightning = _is_called_from("lightning.pytorch.loops") or _is_called_from("pytorch_lightning.loops")
-        return "gloo" if (name := original(group)) == NAME and is_lightning else name
+        is_sharded = sys._getframe(1).f_code.co_name == "_get_preferred_device"
+        return "gloo" if (name := original(group)) == NAME and (is_lightning or is_sharded) else name
 
     return get_backend
 
@@ -105,6 +109,8 @@ def _batching_only_messages(original: Callable[..., Any]) -> Callable[..., Any]:
 
     @functools.wraps(original)
     def coalescing_manager(group: Any = None, device: Any = None, async_ops: bool = False) -> Any:
+        if torch.compiler.is_compiling():
+            return original(group, device, async_ops)
         is_anothers = device is not None and backends_of(group).get(torch.device(device).type) != NAME
         if is_anothers or native_group(group) is None:
             return original(group, device, async_ops)
@@ -169,8 +175,7 @@ def install() -> None:
     meshes = vars(torch.distributed.device_mesh)
     meshes["split_group"] = _splitting_by_new_group(meshes["split_group"])
     gloo_groups.install()
-    if sys.modules.keys() & {"lightning", "pytorch_lightning"}:
-        torch.distributed.get_backend = _validating_as_with_gloo(torch.distributed.get_backend)
+    torch.distributed.get_backend = _passing_for_gloo(torch.distributed.get_backend)
     if torch.__version__ < "2.9":
         torch.distributed.batch_isend_irecv = _joining_a_pipelines_batch(torch.distributed.batch_isend_irecv)
     if torch.__version__ < "2.13":
