@@ -9,7 +9,7 @@ namespace taketurns {
 class InboxTable;
 
 /// The receiving end of a stream. It outlives the sessions that it is attached to.
-class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
+class Inbox final : public ReceiveStream, public StreamEnd {
  public:
   /// An ephemeral stream forgets its epochs when it closes, but old Offers may still arrive. So every ephemeral inbox
   /// of an endpoint issues epochs above the shared `ephemeral_epoch`, and raises it.
@@ -24,7 +24,6 @@ class Inbox final : public ReceiveStream, public StreamEnd, public Relocatable {
   void report_disk_wait(Duration time) override;
   void post(std::span<std::byte> buffer) override;
   void withdraw() override { reassembly_.withdraw(); }
-  bool relocate(const Relocation& relocation) override { return reassembly_.relocate(relocation); }
   Bytes arrived() const override { return reassembly_.arrived(); }
   std::optional<Message> receive() override;
   bool has_message() const override { return reassembly_.has_message() && (!durability_ || holds_lease()); }

@@ -13,7 +13,7 @@ class StreamFlow;
 
 /// The sending end of a stream. It attaches to each new session of its flow. Before it sends or acknowledges anything
 /// there, it verifies by digest that its bytes continue the ones that the receiver has.
-class Outbox final : public SendStream, public StreamEnd, public Relocatable {
+class Outbox final : public SendStream, public StreamEnd {
  public:
   Outbox(Context& context, StreamFlow& flow, std::string name, const SenderOptions& options);
   ~Outbox() override;
@@ -29,7 +29,6 @@ class Outbox final : public SendStream, public StreamEnd, public Relocatable {
   void set_split(FlowSplit split) override;
   void set_patient(bool is_patient) override { is_patient_ = is_patient; }
   void finish() override;
-  bool relocate(const Relocation& relocation) override { return queue_.relocate(relocation), false; }
   Cursor queued() const override;
   uint64_t handed_over() const override;
   Bytes unreceived() const override { return queue_.unreceived(); }

@@ -283,18 +283,6 @@ void Reassembly::withdraw() {
   while (!posted_.empty()) largest_withdrawn_ = std::max(largest_withdrawn_, posted_.pop_front().size());
 }
 
-bool Reassembly::relocate(const Relocation& relocation) {
-  pins_.wait_for();
-  bool has_moved_bytes = false;
-  for (size_t index = 0; index < posted_.size(); ++index) {
-    const std::span<std::byte> old = std::exchange(posted_[index], relocation(posted_[index]));
-    if (old.data() == posted_[index].data() || index >= partials_.size() || !is_in_posted_buffer(index)) continue;
-    move_arrived(partials_[index], posted_[index].data());
-    has_moved_bytes = true;
-  }
-  return has_moved_bytes;
-}
-
 void Reassembly::forget_unreceived() {
   whole_ = handed_over_;
   forget_incomplete();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/range_set.h"
-#include "base/relocation.h"
 #include "base/ring.h"
 #include "base/spare_buffers.h"
 #include "context/pins.h"
@@ -58,8 +57,6 @@ class Reassembly {
   void forget_unreceived();
   void forget_incomplete();
   void withdraw();
-  /// As Relocatable::relocate().
-  bool relocate(const Relocation& relocation);
 
   /// A message that moves between the transport's memory and a posted buffer may take seconds to copy. Each of these
   /// copies one slice and returns whether more is left, so that the caller can serve the network in between. The first

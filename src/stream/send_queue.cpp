@@ -47,11 +47,6 @@ void SendQueue::reset(const Cursor& start) {
   known_.start_at(start);
 }
 
-void SendQueue::relocate(const Relocation& relocation) {
-  pins_.wait_for();
-  for (size_t i = 0; i < messages_.size(); ++i) messages_[i].payload.bytes = relocation(messages_[i].payload.bytes);
-}
-
 void SendQueue::send_from(uint64_t message) {
   lost_.clear();
   losses_in_a_row_ = arrived_ = 0;

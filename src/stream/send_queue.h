@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/relocation.h"
 #include "context/pins.h"
 #include "durable/digest_parts.h"
 #include "durable/known_prefix.h"
@@ -45,7 +44,6 @@ class SendQueue {
 
   void push(Payload payload, bool is_end);
   void reset(const Cursor& start);
-  void relocate(const Relocation& relocation);
   /// Sends from `message` on, which may not have been queued yet. Earlier ones are only digested.
   void send_from(uint64_t message);
   void release_before(uint64_t message);

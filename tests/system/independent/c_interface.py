@@ -62,7 +62,17 @@ StreamOptions = struct(
     no_rivals=c_bool,
 )
 GroupOptions = struct(
-    rank=c_int, size=c_int, members=POINTER(c_char_p), name=c_char_p, timeout=c_double, silence=c_double
+    rank=c_int,
+    size=c_int,
+    members=POINTER(c_char_p),
+    name=c_char_p,
+    timeout=c_double,
+    silence=c_double,
+    all_listening=c_bool,
+    ignore_closed_ports=c_bool,
+    generation=c_void_p,
+    timeout_after_death=c_double,
+    anchor=POINTER(c_int),
 )
 StatisticsHead = struct(
     flows=c_void_p,
