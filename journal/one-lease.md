@@ -49,7 +49,7 @@ Each of these has the same calls, packets and files as its twin, and an expected
 | The wrong history | Its healthy twin | Test |
 | --- | --- | --- |
 | The elder takes a message between its successor's read and its opening, saves it, and commits late or never. | It took the message, and did nothing with it. | `SharedJournal.OpenBug*` |
-| Without a folder, an elder that is cut off takes its backlog. | Its host has lost power. No packet comes from either. | None apart from the last |
+| An elder that reaches neither its successor's sender nor a folder takes its backlog. | Its host has lost power. Nothing comes from either. | `durable/new-sender-lets-a-successor-repeat-its-elders-backlog` |
 | Both ends are replaced but run on, or are away for less than their timeout, and the name has not moved. | Nobody was replaced. | `LikeARightHistory.OpenBugAPair*` |
 | The name lists the old receiver beside its successor. | The other address is a standby that waits. Only a visit could tell, and [those failed healthy streams](fencing.md). | `PeerIdentity.OpenBugAnAbsentPair*` |
 | The name server answers after the patience has passed. | It is down, and the stream must go on. | `PeerIdentity.AWokenSender*` shows that the late answer ends the pair. |

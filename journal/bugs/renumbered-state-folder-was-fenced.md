@@ -14,7 +14,7 @@ The folder's name was computed afresh from its inode number and its time of birt
 
 ## Fix
 
-The lock file keeps the first name. It holds while the time of birth is the same to the nanosecond, or the inode is and a time is unknown.
+The lock file keeps the first name. It holds while the inode is the same and a time is unknown, or while the folder and the lock file both have their times of birth, and that file's times have not been set. Our first fix compared only the folder's time. A tester showed that folders made by one `mkdir` share it, so a copy passed (`durable/copy-in-a-folder-of-the-same-tick-passes-for-the-original`).
 
 ## Test
 
@@ -22,4 +22,4 @@ The lock file keeps the first name. It holds while the time of birth is the same
 
 ## Cost
 
-A copy that keeps the folder's time of birth to the nanosecond now passes for a clone of the disk.
+None.

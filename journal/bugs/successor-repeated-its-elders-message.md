@@ -14,11 +14,13 @@ The lease kept the two from handing over at the same time, but the cursor was re
 
 ## Fix
 
-With a folder, the elder is handed nothing that arrives after the opening. It also leaves in its file how far it has taken or committed since. Under counted attempts the sender knows when its last receiver took a message. A successor whose cursor is before that fails with `history_lost`, and says to read it again.
+With a folder, the elder is handed nothing that arrives after the opening. It also leaves in its file how far it has taken or committed since. The sender also knows when its last receiver took a message. A successor whose cursor is before that fails with `history_lost`, and says to read it again.
+
+A tester broke the first fix three times. An elder that closed at once left no count, and now does so as it closes. A successor that opened again no longer read the elder's file, and now reads the last eight. An elder with a hung mount could leave nothing, so the sender's knowledge now counts with a folder too.
 
 ## Test
 
-`SharedJournal.*` and `durable/replaced-receiver-acts-after-its-successors-opening`.
+`SharedJournal.*`, `durable/replaced-receiver-acts-after-its-successors-opening`, `durable/reopened-successor-forgets-its-elders-count` and `durable/elder-with-a-hung-attempts-folder-repeats-messages`.
 
 ## Cost
 

@@ -14,7 +14,7 @@ The lookup after an absence had been deleted together with the tours. The old se
 
 ## Fix
 
-A sender that has not been heard for 3 s echoes nothing until it has looked the name up again, and leaves an address that is not listed. `send` looks once more before it succeeds, and sends the file again if the name has moved. Under counted attempts, an end that was frozen for longer than its timeout fails with `fenced`.
+A sender that has not been heard for 3 s echoes nothing until it has looked the name up again, and leaves an address that is not listed. `send` looks once more before it succeeds, and sends the file again if the name has moved. A tester showed that one lookup of 1 s was too little, for a slow server and for one that gives one address at a time. So it makes up to 16, within 5 s. Under counted attempts, an end that was frozen for longer than its timeout fails with `fenced`.
 
 ## Test
 

@@ -32,8 +32,11 @@ std::optional<std::string> SharedView::read(const std::string& file) {
   return has(file) ? std::optional(store().at(file)) : std::nullopt;
 }
 
-void SharedView::overwrite(const std::string& file, std::string_view text) {
-  if (has(file)) store().at(file) = text;
+void SharedView::overwrite(const std::string& file, size_t offset, std::string_view text) {
+  if (!has(file)) return;
+  std::string& contents = store().at(file);
+  contents.resize(std::max(contents.size(), offset + text.size()));
+  contents.replace(offset, text.size(), text);
 }
 
 }  // namespace taketurns::sim

@@ -21,7 +21,7 @@ class SharedView final : public SharedFiles {
   std::vector<std::string> list(const std::string& folder) override;
   bool create(const std::string& file, std::string_view text) override;
   std::optional<std::string> read(const std::string& file) override;
-  void overwrite(const std::string& file, std::string_view text) override;
+  void overwrite(const std::string& file, size_t offset, std::string_view text) override;
 
  private:
   SharedStore& store() const;

@@ -20,6 +20,13 @@ Descriptor open_folder(const std::filesystem::path& path) {
   return Descriptor::open_private_file([&] { return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); });
 }
 
+// No copy keeps it. It is zero where it is not known.
+uint64_t birth_of(const Descriptor& file) {
+  struct statx status {};
+  if (statx(file.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0) return 0;
+  return static_cast<uint64_t>(status.stx_btime.tv_sec) * std::nano::den + status.stx_btime.tv_nsec;
+}
+
 // Whoever can write the state can make a stream skip or repeat data. The folders above are left to the umask.
 void create_private_folder(const std::filesystem::path& path, std::error_code& problem) {
   std::filesystem::path folder = path;
@@ -91,33 +98,41 @@ void StateFolder::take_lock(const Descriptor& target, const std::string& file) {
 }
 
 std::array<uint64_t, 2> StateFolder::inode() const {
-  struct stat status{};
+  struct stat status {};
   require(fstat(folder_.get(), &status) == 0, "examine", "");
   return {status.st_dev, status.st_ino};
 }
 
-std::array<uint64_t, 2> StateFolder::birth() const {
-  struct statx status{};
-  const bool is_known =
-      statx(folder_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) == 0 && (status.stx_mask & STATX_BTIME) != 0;
-  const auto time = std::chrono::seconds(status.stx_btime.tv_sec) + std::chrono::nanoseconds(status.stx_btime.tv_nsec);
-  return {inode()[1], is_known ? static_cast<uint64_t>(time.count()) : 0};
-}
-
 // A mount may give the folder another inode number, and a sandbox may hide its time of birth. So the first name is kept
-// in the lock file, for as long as the rest shows that this is no copy. A time of whole seconds could be a copy's too.
+// in the lock file, for as long as the rest shows that this is no copy. Folders that are made together share a time of
+// birth, so a new inode number also needs the very lock file, which no copy has been put over.
 uint64_t StateFolder::lasting_name() {
-  const std::array<uint64_t, 2> present = birth();
-  std::array<uint64_t, 3> saved{};
-  const bool is_saved = pread(lock_.get(), saved.data(), sizeof saved, 0) == sizeof saved && saved[2] != 0;
-  const bool has_same_inode = saved[0] == present[0];
-  const bool is_same = saved[1] == present[1] ? has_same_inode || present[1] % std::nano::den != 0
-                                              : has_same_inode && (saved[1] == 0 || present[1] == 0);
-  const uint64_t name = is_saved && is_same ? saved[2] : extend_crc(0, std::as_bytes(std::span(present))) | 1;
-  const std::array<uint64_t, 3> record{present[0], present[1] == 0 && is_same ? saved[1] : present[1], name};
+  struct Record {
+    uint64_t inode = 0;
+    uint64_t birth = 0;
+    uint64_t birth_of_lock = 0;
+    uint64_t name = 0;
+    bool operator==(const Record&) const = default;
+  };
+  Record saved;
+  Record present{inode()[1], birth_of(folder_), birth_of(lock_)};
+  present.name = extend_crc(0, std::as_bytes(std::span(&present, 1)).first(2 * sizeof(uint64_t))) | 1;
+  struct stat lock {};
+  if (pread(lock_.get(), &saved, sizeof saved, 0) == sizeof saved && saved.name != 0 &&
+      fstat(lock_.get(), &lock) == 0) {
+    const bool is_own_lock = saved.birth_of_lock == present.birth_of_lock &&
+                             present.birth_of_lock % std::nano::den != 0 &&
+                             lock.st_mtim.tv_sec == lock.st_ctim.tv_sec && lock.st_mtim.tv_nsec == lock.st_ctim.tv_nsec;
+    const bool has_same_birth = saved.birth == present.birth;
+    if (saved.inode == present.inode ? has_same_birth || saved.birth == 0 || present.birth == 0
+                                     : has_same_birth && is_own_lock) {
+      if (present.birth == 0) return saved.name;
+      present.name = saved.name;
+    }
+  }
   // Without the record, the name is still the same on a plain mount.
-  if (record != saved) std::ignore = pwrite(lock_.get(), record.data(), sizeof record, 0);
-  return name;
+  if (present != saved) std::ignore = pwrite(lock_.get(), &present, sizeof present, 0);
+  return present.name;
 }
 
 std::vector<std::byte> StateFolder::read(const std::string& file) {

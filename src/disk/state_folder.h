@@ -30,8 +30,6 @@ class StateFolder {
   void write(const std::string& file, size_t offset, std::span<const std::byte> bytes);
 
  private:
-  /// The inode's number and the time at which it was made, which no copy keeps. The time is zero where it is not known.
-  std::array<uint64_t, 2> birth() const;
   void lock();
   void take_lock(const Descriptor& target, const std::string& file);
   void sync_folders_once();

@@ -32,15 +32,16 @@ Descriptor open_folder(const std::string& path) {
 
 // Some file systems have no modes to change.
 void inherit_modes(const Descriptor& target, const Descriptor& above, mode_t modes) {
-  struct stat own{};
-  struct stat model{};
+  struct stat own {};
+  struct stat model {};
   if (fstat(target.get(), &own) == 0 && fstat(above.get(), &model) == 0 && (model.st_mode & modes & ~own.st_mode) != 0)
     fchmod(target.get(), (own.st_mode & ALLPERMS) | (model.st_mode & modes));
 }
 
-void write_and_sync(const Descriptor& target, std::string_view text, const std::string& file) {
+void write_and_sync(const Descriptor& target, size_t offset, std::string_view text, const std::string& file) {
   errno = ENOSPC;  // A short write sets none.
-  check(pwrite(target.get(), text.data(), text.size(), 0) == std::ssize(text) && fdatasync(target.get()) == 0, file);
+  check(pwrite(target.get(), text.data(), text.size(), offset) == std::ssize(text) && fdatasync(target.get()) == 0,
+        file);
 }
 
 }  // namespace
@@ -58,7 +59,7 @@ std::vector<std::string> UncachedFiles::list(const std::string& folder) {
   std::error_code problem;
   for (std::filesystem::directory_iterator entry(folder, problem), end; entry != end; entry.increment(problem))
     names.push_back(entry->path().filename());
-  if (problem) throw unusable(folder, problem.value());
+  if (problem && problem != std::errc::no_such_file_or_directory) throw unusable(folder, problem.value());
   return names;
 }
 
@@ -68,7 +69,7 @@ bool UncachedFiles::create(const std::string& file, std::string_view text) {
   check(static_cast<bool>(target), file);
   const Descriptor folder = open_folder(std::filesystem::path(file).parent_path());
   inherit_modes(target, folder, 0444);
-  write_and_sync(target, text, file);
+  write_and_sync(target, 0, text, file);
   check(sync_folder(folder), file);
   return true;
 }
@@ -88,11 +89,11 @@ std::optional<std::string> UncachedFiles::read(const std::string& file) {
   return std::string(block.data(), length);
 }
 
-void UncachedFiles::overwrite(const std::string& file, std::string_view text) {
+void UncachedFiles::overwrite(const std::string& file, size_t offset, std::string_view text) {
   const Descriptor target(open(file.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
   if (!target && is_missing()) return;
   check(static_cast<bool>(target), file);
-  write_and_sync(target, text, file);
+  write_and_sync(target, offset, text, file);
 }
 
 }  // namespace taketurns

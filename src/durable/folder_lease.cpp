@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "base/despite_exceptions.h"
 #include "durable/cursor_file.h"
 #include "durable/digest.h"
 
@@ -41,7 +42,12 @@ struct FolderLease::Look {
     for (std::optional<Subject>* other : {&peer, &candidate}) {
       if (*other) (*other)->standing = AttemptFiles(files, peer_folder).standing_of((*other)->attempt);
     }
-    for (const uint32_t number : predecessors) taken_before = std::max(taken_before, own_files.count_left_by(number));
+    if (own.standing != Standing::latest) return;
+    for (const uint32_t number : predecessors) {
+      const std::optional<ActedOn> count = own_files.new_count_of(number, resumed_at);
+      if (count) own_files.heed_count(number, *count);
+      is_cursor_old |= count.has_value();
+    }
   }
 
   std::string own_folder;
@@ -50,7 +56,8 @@ struct FolderLease::Look {
   std::optional<Subject> peer;
   std::optional<Subject> candidate;
   std::vector<uint32_t> predecessors;
-  uint64_t taken_before = 0;
+  uint64_t resumed_at = 0;
+  bool is_cursor_old = false;
   // These are from when it began.
   uint64_t arrived = 0;
   uint64_t taken = 0;
@@ -65,6 +72,13 @@ FolderLease::FolderLease(TimedDisk& disk, const Clock& clock, std::string_view s
       holder_(holder),
       own_folder_(folder_of_end(stream, role, options)),
       peer_folder_(folder_of_end(stream, role == "sender" ? "receiver" : "sender", options)) {}
+
+// It may have been replaced since its last look.
+FolderLease::~FolderLease() {
+  const std::optional<ActedOn> count = stage_ == Stage::held ? count_to_leave() : std::nullopt;
+  if (count) despite_exceptions([&] { leave_count(*count, nullptr); });
+  pending_->is_cancelled = true;
+}
 
 void FolderLease::run(Urgency urgency, SharedFolders::Work work, std::function<void()> then) {
   std::optional<Time>& since = urgency == Urgency::routine ? routine_since_ : urgent_since_;
@@ -93,7 +107,7 @@ void FolderLease::take_attempt(uint64_t token) {
   run(Urgency::opening, take, [this, taken, token] {
     stage_ = Stage::held;
     own_ = {taken->number, token};
-    predecessors_ = std::move(taken->ended);
+    predecessors_ = std::move(taken->recent);
     frozen_at_look_ = frozen();
     holder_.on_attempt_taken(own_.number);
     if (wants_look_) look_soon();
@@ -131,7 +145,7 @@ void FolderLease::on_taken(uint64_t messages) {
 void FolderLease::on_commit(uint64_t messages) {
   if (messages <= committing_ || messages > taken_) return;
   committing_ = messages;
-  if (leaves_counts_) leave_count(messages, [] {});
+  if (leaves_counts_) leave_count({messages, true}, [] {});
 }
 
 void FolderLease::on_dropped(uint64_t messages) { arrived_ = cleared_ = messages; }
@@ -163,7 +177,8 @@ void FolderLease::begin_look(Urgency urgency) {
   const auto look = std::make_shared<Look>(Look{own_folder_, peer_folder_, {own_}});
   if (peer_) look->peer = {*peer_};
   if (is_urgent && candidate_) look->candidate = {*std::exchange(candidate_, {})};
-  if (resumed_at_ && taken_ == 0) look->predecessors = predecessors_;
+  // Only one look at a time may heed a count, or the other would find nothing against the cursor.
+  if (resumed_at_ && taken_ == 0 && is_urgent) look->predecessors = predecessors_, look->resumed_at = *resumed_at_;
   look->arrived = arrived_;
   look->taken = taken_;
   look->uptime = disk_.uptime();
@@ -178,7 +193,8 @@ void FolderLease::begin_look(Urgency urgency) {
     holder_.on_looked();
     if (wants_look_) look_soon();
   };
-  run(urgency, [look](SharedFiles& files) { look->read(files); }, std::move(then));
+  run(
+      urgency, [look](SharedFiles& files) { look->read(files); }, std::move(then));
 }
 
 bool FolderLease::take_bad_news(const Look& look) {
@@ -187,7 +203,7 @@ bool FolderLease::take_bad_news(const Look& look) {
     leave();
   } else if (look.own.standing == Standing::absent) {
     lose({ErrorCode::storage, fmt::format("its attempt {}/{} has been removed", own_folder_, own_.number)});
-  } else if (resumed_at_ && look.taken_before > *resumed_at_) {
+  } else if (look.is_cursor_old) {
     lose({ErrorCode::history_lost, std::string(kPredecessorTookMore)});
   } else if (look.peer && look.peer->attempt == peer_ && look.peer->standing != Standing::latest) {
     if (latest_peer_ == peer_) latest_peer_.reset();
@@ -207,18 +223,24 @@ void FolderLease::renew(const Look& look) {
 
 // The successor read its cursor before its opening. So that cursor lacks what was taken since then, and may lack a
 // commit that no sender knows of. A process that was frozen with its last message says nothing, since replacing one
-// must work whenever it wakes. The process may end as soon as the stream has failed, so that comes last.
+// must work whenever it wakes.
+std::optional<ActedOn> FolderLease::count_to_leave() const {
+  const ActedOn count = std::max(ActedOn{taken_ > taken_as_latest_ ? taken_ : 0}, ActedOn{committing_, true});
+  return count.messages > acknowledged_ && !was_frozen_since_look() ? std::optional(count) : std::nullopt;
+}
+
+// The process may end as soon as the stream has failed, so that comes last.
 void FolderLease::leave() {
   const auto fail = [this] { lose({ErrorCode::fenced, "a later attempt of this end has been opened"}); };
   stage_ = Stage::leaving;
   leaves_counts_ = !was_frozen_since_look();
-  const uint64_t count = taken_ > taken_as_latest_ ? taken_ : committing_;
-  leaves_counts_&& count > acknowledged_ ? leave_count(count, fail) : fail();
+  const std::optional<ActedOn> count = count_to_leave();
+  count ? leave_count(*count, fail) : fail();
 }
 
-void FolderLease::leave_count(uint64_t messages, std::function<void()> then) {
-  const auto write = [folder = own_folder_, number = own_.number, messages](SharedFiles& files) {
-    AttemptFiles(files, folder).leave_count(number, messages);
+void FolderLease::leave_count(const ActedOn& count, std::function<void()> then) {
+  const auto write = [folder = own_folder_, number = own_.number, count](SharedFiles& files) {
+    AttemptFiles(files, folder).leave_count(number, count);
   };
   run(Urgency::urgent, write, std::move(then));
 }

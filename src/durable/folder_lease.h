@@ -37,7 +37,7 @@ class FolderLease {
   FolderLease(TimedDisk& disk, const Clock& clock, std::string_view stream, std::string_view role,
               const StreamOptions& options, Holder& holder);
   FolderLease(const FolderLease&) = delete;
-  ~FolderLease() { pending_->is_cancelled = true; }
+  ~FolderLease();
 
   /// Call it once. It ends the earlier attempts.
   void take_attempt(uint64_t token);
@@ -82,8 +82,10 @@ class FolderLease {
   /// Returns whether the lease is still held.
   bool take_bad_news(const Look& look);
   void renew(const Look& look);
+  /// It is empty if there is nothing to tell a successor.
+  std::optional<ActedOn> count_to_leave() const;
   void leave();
-  void leave_count(uint64_t messages, std::function<void()> then);
+  void leave_count(const ActedOn& count, std::function<void()> then);
   void lose(const Error& cause);
 
   TimedDisk& disk_;

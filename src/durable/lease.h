@@ -52,7 +52,8 @@ class Lease {
 class LastHandOver {
  public:
   /// A Status can wait in a queue, so it is dated by its stamp. The margin is for clocks that drift.
-  void on_status(uint64_t incarnation, Duration stamp, uint64_t handed_over, Duration now) {
+  /// News that comes after a gap of `longest_gap` is not dated at all.
+  void on_status(uint64_t incarnation, Duration stamp, uint64_t handed_over, Duration now, Duration longest_gap) {
     if (std::exchange(incarnation_, incarnation) != incarnation) {
       alive_at_ = now;
     } else if (stamp >= stamp_) {
@@ -60,8 +61,8 @@ class LastHandOver {
     } else {
       return;
     }
-    stamp_ = stamp;
-    if (std::exchange(handed_over_, handed_over) != handed_over) took_at_ = alive_at_;
+    const bool follows_gap = stamp - std::exchange(stamp_, stamp) >= longest_gap;
+    if (std::exchange(handed_over_, handed_over) != handed_over && !follows_gap) took_at_ = alive_at_;
   }
   /// Whether another receiver has taken a message since this one's opening, beyond those that this one began with.
   bool shows_rival_of(uint64_t incarnation, Duration opened, uint64_t messages) const {

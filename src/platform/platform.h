@@ -164,7 +164,7 @@ class SharedFiles {
   /// Reads past every cache. It returns nothing if the file is missing.
   virtual std::optional<std::string> read(const std::string& file) = 0;
   /// Does nothing if the file is missing.
-  virtual void overwrite(const std::string& file, std::string_view text) = 0;
+  virtual void overwrite(const std::string& file, size_t offset, std::string_view text) = 0;
 
  protected:
   ~SharedFiles() = default;

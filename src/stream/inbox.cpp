@@ -100,8 +100,8 @@ std::optional<Message> Inbox::receive() {
     if ((window > 0 && credit.starting_below - announced_.starting_below > window / 4) ||
         credit.messages_below - announced_.messages_below > Credit::kMaxMessagesAhead / 4) {
       owe_status({});
-    } else if (!reassembly_.has_message()) {
-      owe_status(kMaxAckDelay);  // The sender may be waiting for room in its queue.
+    } else if (!reassembly_.has_message() || (durability_ && durability_->minds_repeats)) {
+      owe_status(kMaxAckDelay);  // The sender may be waiting for room in its queue, and dates the hand-over.
     }
     return message;
   } catch (const Error& error) {

@@ -164,6 +164,7 @@ class Outbox final : public SendStream, public StreamEnd {
   /// Returns whether the lease holds. It may leave the receiver.
   bool renew_lease(const Status& status);
   bool is_latest(const Answer& answer);
+  void note_hand_over(const Status& status, uint64_t handed_over);
   bool repeats_predecessors_messages(const Answer& answer) const;
   void refuse_receiver(const Reset& reset);
   void on_looked() override;

@@ -112,10 +112,7 @@ void Outbox::on_frame(const Status& status) {
   if (!has_answer() || attachment_ == Attachment::behind) return;
   const uint64_t handed_over = status.credit.messages_below - Credit::kMaxMessagesAhead;
   queue_.on_handed_over(handed_over);
-  if (durability_) {
-    durability_->last_hand_over.on_status(answer_.credentials.incarnation, status.stamp, handed_over,
-                                          durability_->lease.stamp());
-  }
+  note_hand_over(status, handed_over);
   on_heartbeat(receiver, note_silence(status.silence));
   flow_.watch().on_heard(status.silence);
   await_next_heartbeat(status);

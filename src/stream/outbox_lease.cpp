@@ -63,11 +63,17 @@ bool Outbox::is_latest(const Answer& answer) {
   return standing == Standing::latest;
 }
 
-// The application read its cursor before the opening. With a shared folder, the predecessor tells it there.
+// With a shared folder, a receiver that has been frozen takes nothing more, so what it reports then was taken before.
+void Outbox::note_hand_over(const Status& status, uint64_t handed_over) {
+  if (!durability_) return;
+  durability_->last_hand_over.on_status(answer_.credentials.incarnation, status.stamp, handed_over,
+                                        durability_->lease.stamp(), folder() ? kHeartbeat * 5 / 4 : kForever);
+}
+
+// The application read its cursor before the opening.
 bool Outbox::repeats_predecessors_messages(const Answer& answer) const {
   const Credentials& receiver = answer.credentials;
-  if (!durability_ || folder() || !answer.minds_repeats || fence_.judge(receiver) != Fence::Verdict::admitted)
-    return false;
+  if (!durability_ || !answer.minds_repeats || fence_.judge(receiver) != Fence::Verdict::admitted) return false;
   return receiver.origin.lock != fence_.credentials().peer_origin.lock &&
          durability_->last_hand_over.shows_rival_of(receiver.incarnation, durability_->lease.stamp() - answer.stamp,
                                                     answer.handed_over);

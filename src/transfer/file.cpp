@@ -96,7 +96,7 @@ void File::require_sight_of_other_hosts() const {
                                             0x65735546, 0xbd00bd0,  0x47504653};
   if (revalidate()) return;
   const DiskCall call("examine", name_);
-  struct statfs system{};
+  struct statfs system {};
   if (::fstatfs(descriptor(), &system) == 0 && std::ranges::count(kShared, static_cast<uint32_t>(system.f_type)) == 0)
     return;
   refuse_unseen_writes("it may be on a network file system, and statx is not available here");
@@ -120,14 +120,14 @@ File File::reopened() const {
 
 struct stat File::status() const {
   const DiskCall call("examine", name_);
-  struct stat status{};
+  struct stat status {};
   if (::fstat(descriptor_.get(), &status) != 0) fail("examine");
   return status;
 }
 
 bool File::revalidate() const {
   const DiskCall call("examine", name_);
-  struct statx status{};
+  struct statx status {};
   if (::statx(descriptor_.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) == 0) return true;
   if (!note_if_unavailable("statx", "a write from another host of a network file system may go unnoticed"))
     fail("examine");
@@ -150,7 +150,7 @@ File::Stamp File::stamp() const {
 bool File::is_still_at_its_path() const {
   const DiskCall call("examine", name_);
   const struct stat open = status();
-  struct stat named{};
+  struct stat named {};
   return ::stat(name_.c_str(), &named) == 0 && named.st_dev == open.st_dev && named.st_ino == open.st_ino;
 }
 

@@ -16,7 +16,7 @@ constexpr char kAttribute[] = "user.taketurns.unfinished";
 // read-only since it was opened has that permission back for a moment.
 bool remove_attribute(int descriptor) {
   if (::fremovexattr(descriptor, kAttribute) == 0) return true;
-  struct stat status{};
+  struct stat status {};
   if (errno != EACCES || ::fstat(descriptor, &status) != 0 || ::fchmod(descriptor, status.st_mode | S_IWUSR) != 0) {
     return false;
   }

@@ -37,8 +37,8 @@ ReadLease::ReadLease(const File& file, bool has_no_other_writers) : descriptor_(
 
 std::string_view ReadLease::take(const File& file) {
   const DiskCall call("examine", file.name());
-  struct statfs system{};
-  struct stat status{};
+  struct statfs system {};
+  struct stat status {};
   const bool knows_type = ::fstatfs(descriptor_, &system) == 0;
   if ((!knows_type && !note_if_unavailable("fstatfs", "only a source on a local disk can be checked for writers")) ||
       ::fstat(descriptor_, &status) != 0) {

@@ -15,7 +15,8 @@ namespace {
 
 constexpr Duration kWriterCheckInterval = std::chrono::milliseconds(50);
 constexpr Duration kLookupStep = std::chrono::milliseconds(100);
-constexpr int kLookupSteps = 10;
+constexpr Duration kLookupPatience = std::chrono::seconds(5);
+constexpr int kMaxLookups = 16;
 
 class FileSender final : private TransferEnd::Owner {
  public:
@@ -212,19 +213,27 @@ std::optional<Address> send_once(const SendOptions& options, const DiskWatchdog&
   return receiver;
 }
 
-// A name server that fails or is silent says nothing against the receiver.
-bool has_moved(const std::string& name, const Address& receiver) try {
-  if (HostAndPort(name).address) return false;
+// A name server that fails or is silent says nothing against the receiver. One may give only some addresses at a time.
+bool has_moved(const SendOptions& options, const Address& receiver) {
+  if (HostAndPort(options.to).address) return false;
   Resolver resolver;
-  std::future<std::vector<Address>> lookup = resolver.look_up(name);
+  int lookups = 0;
+  std::future<std::vector<Address>> lookup = resolver.look_up(options.to);
   // Waiting in steps keeps a freeze of this process from passing for the server's silence.
-  for (int step = 0; step < kLookupSteps; ++step) {
-    if (lookup.wait_for(kLookupStep) == std::future_status::ready)
-      return std::ranges::count(lookup.get(), receiver) == 0;
+  for (Duration left = std::min(options.timeout, kLookupPatience); left > Duration{} && lookups < kMaxLookups;) {
+    if (lookup.wait_for(kLookupStep) != std::future_status::ready) {
+      left -= kLookupStep;
+      continue;
+    }
+    try {
+      if (std::ranges::count(lookup.get(), receiver) > 0) return false;
+    } catch (const Error&) {
+      break;
+    }
+    ++lookups;
+    lookup = resolver.look_up(options.to);
   }
-  return false;
-} catch (const Error&) {
-  return false;
+  return lookups > 0;
 }
 
 }  // namespace
@@ -234,7 +243,7 @@ void send_file(const SendOptions& options) {
   const DiskWatchdog watchdog(options.timeout, options.on_hung_disk);
   adopt_unnamed_sender(options);
   while (const std::optional<Address> receiver = send_once(options, watchdog)) {
-    if (!has_moved(options.to, *receiver)) return;
+    if (!has_moved(options, *receiver)) return;
     options.on_warning(fmt::format("the receiver at {} has the file, but {} no longer leads there, so it is sent again",
                                    to_string(*receiver), options.to));
   }

@@ -266,7 +266,8 @@ void bind_receiver(py::module_& module) {
       .def(
           "_has_claim", [](SharedReceiver& self, py::handle caller) { return self.claimant() == caller.ptr(); },
           "caller"_a)
-      .def("_give_up", [](SharedReceiver& self, py::handle caller) { self.give_up(caller.ptr()); }, "caller"_a);
+      .def(
+          "_give_up", [](SharedReceiver& self, py::handle caller) { self.give_up(caller.ptr()); }, "caller"_a);
   type.def(
           "start_commit", [](SharedReceiver& self, const Cursor& end) { without_gil([&] { self.start_commit(end); }); },
           "end"_a, "Like commit(), but does not block.")

@@ -200,8 +200,8 @@ class EveryPairSuccession : public testing::TestWithParam<std::tuple<Elders, Gua
       ++played_;
       const std::string broken = PairHistory(elders, guard).play(moves_, delay);
       if (broken.empty() || ++failures_ > 5) continue;
-      std::vector<const char*> names;
-      for (const Move move : moves_) names.push_back(kMoveNames.at(static_cast<size_t>(move)));
+      std::vector<const char*> names(moves_.size());
+      std::ranges::transform(moves_, names.begin(), [](Move move) { return kMoveNames.at(static_cast<size_t>(move)); });
       ADD_FAILURE() << fmt::format("{} after {}, {} apart", broken, names, to_string(delay));
     }
     if (moves_.size() == length) return;

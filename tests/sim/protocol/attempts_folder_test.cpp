@@ -226,6 +226,50 @@ TEST_P(SharedJournal, GetsNoMessageTwiceThatTheElderCommitsAfterItsSuccessorsOpe
   EXPECT_EQ(failure_of(*successor), ErrorCode::history_lost);
 }
 
+TEST_P(SharedJournal, GetsNoMessageTwiceThoughTheSuccessorOpensAgainWhileTheElderActsOnIt) {
+  successor = open_receiver(other, 1, {});
+  bed.run_for(500us);
+  const Cursor end = elder->receive().value().end;
+  bed.run_for(1s);
+  successor = nullptr;
+  successor = open_receiver(other, 2, {});
+  bed.run_for(500ms);
+  despite_exceptions([&] { elder->commit(end); });
+  EXPECT_FALSE(successor_gets_a_message());
+  EXPECT_EQ(failure_of(*successor), ErrorCode::history_lost);
+}
+
+TEST_P(SharedJournal, GetsAMessageAgainOnceTheCursorWasReadAfterTheEldersEnd) {
+  successor = open_receiver(other, 1, {});
+  bed.run_for(500us);
+  elder->receive();
+  EXPECT_FALSE(successor_gets_a_message());
+  successor = nullptr;
+  successor = open_receiver(other, 2, {});
+  EXPECT_NE(bed.run_until([&] { return successor->has_message(); }), kForever);
+}
+
+class SharedJournalAndFolder : public SharedJournal {};
+INSTANTIATE_TEST_SUITE_P(, SharedJournalAndFolder, testing::Values(true));
+
+TEST_P(SharedJournalAndFolder, GetsNoMessageTwiceThoughTheElderClosesAtItsCommit) {
+  const Cursor end = elder->receive().value().end;
+  bed.run_for(100ms);
+  successor = open_receiver(other, 1, {});
+  elder->commit(end);
+  elder = nullptr;
+  EXPECT_FALSE(successor_gets_a_message());
+}
+
+TEST_P(SharedJournal, GetsNoMessageTwiceThoughTheEldersFolderHangs) {
+  b.host.disk().hang_shared_until(bed.now() + 1h);
+  successor = open_receiver(other, 1, {});
+  bed.run_for(300ms);
+  ASSERT_TRUE(elder->receive());
+  EXPECT_FALSE(successor_gets_a_message());
+  EXPECT_EQ(failure_of(*successor), ErrorCode::history_lost);
+}
+
 TEST_P(SharedJournal, GetsAMessageAgainThatTheElderHadOnlyTaken) {
   elder->receive();
   bed.run_for(1s);

@@ -51,22 +51,23 @@ TEST(FolderDisk, FolderKeepsItsNameWhenItIsMovedAndNotWhenItIsCopied) {
   EXPECT_NE(FolderDisk(folder / "state", wake_nobody).folder(), first);
 }
 
-// The first number in the lock file is the inode's, which an overlay gives out afresh at each mount.
+// The lock file has the inode's number, the times of birth of the folder and the file, and the name.
 TEST(FolderDisk, FolderKeepsItsNameWhenItsInodeIsRenumberedOrItsBirthWasHidden) {
   const TemporaryFolder folder;
-  std::array<uint64_t, 3> record{};
+  std::array<uint64_t, 4> record{};
   const auto name_after = [&](const auto& change) {
     FolderDisk(folder.path(), wake_nobody).close();
     std::fstream lock(folder / ".lock");
     lock.read(reinterpret_cast<char*>(record.data()), sizeof record);
-    record[2] = 7;
+    record[3] = 7;
     change();
     lock.seekp(0).write(reinterpret_cast<const char*>(record.data()), sizeof record).flush();
     return FolderDisk(folder.path(), wake_nobody).folder();
   };
   EXPECT_EQ(name_after([&] { record[1] = 0; }), 7);
   EXPECT_NE(name_after([&] { ++record[0], ++record[1]; }), 7);
-  const bool has_birth = record[1] > 1;
+  EXPECT_NE(name_after([&] { ++record[0], ++record[2]; }), 7);
+  const bool has_birth = record[1] != 0;
   EXPECT_EQ(name_after([&] { ++record[0]; }) == 7, has_birth);
 }
 
@@ -103,6 +104,8 @@ TEST(AttemptFiles, GoOnFromThoseOfRelease06) {
   EXPECT_EQ(attempts.take(8, false).number, 3);
   EXPECT_EQ(attempts.standing_of({2, 7}), Standing::replaced);
   EXPECT_EQ(attempts.standing_of({3, 8}), Standing::latest);
+  std::ofstream(folder / "own/4").close();
+  EXPECT_EQ(attempts.standing_of({3, 8}), Standing::replaced);
 }
 
 TEST(AttemptFiles, CanBeReadByWhoeverCanReadTheFolderAbove) {
@@ -123,7 +126,8 @@ TEST(SharedFolderThreads, ServeAnOpeningWhileRoutineWorkHangs) {
   SharedFolderThreads threads(wake_nobody);
   const auto hang = [end = end_of_hang.get_future().share()](SharedFiles&) { end.wait(); };
   for (int count = 0; count < 100; ++count) threads.run(Urgency::routine, hang, expect_success);
-  threads.run(Urgency::opening, [&](SharedFiles&) { opened.set_value(); }, expect_success);
+  threads.run(
+      Urgency::opening, [&](SharedFiles&) { opened.set_value(); }, expect_success);
   EXPECT_EQ(opened.get_future().wait_for(std::chrono::seconds(60)), std::future_status::ready);
   end_of_hang.set_value();
 }

@@ -51,6 +51,7 @@ void FailureChecker::on_failed(const Incarnation& end, const Error& error) {
   if (says(error, "was frozen for") && stream_.statement == Statement::attempts &&
       end.longest_absence > std::max(stream_.ends[end.role].timeout, kSuccessorsWait))
     return;
+  if (says(error, "predecessor was still running") && receiver.had_two_at_once && receiver.saves_cursor) return;
   if (gave_up_a_flush(stream_, error) || really_happened(end, error.code())) return;
   if (error.code() == ErrorCode::fenced && stream_.lacks_a_statement() && says(error, "`attempt`"))
     return findings_.reach("refused without a statement");
