@@ -3,6 +3,7 @@
 import gc
 import os
 import signal
+import threading
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
@@ -184,3 +185,27 @@ def reconfigure_two_groups_alike():
 @needs("_reconfigure")
 def test_each_has_a_handle_of_its_own():
     ranks.run(reconfigure_two_groups_alike, 2)
+
+
+def abort_a_reconfiguration():
+    group = reversed_group("reconfigured")
+    handles, has_ended = handles_of(group), threading.Event()
+
+    def abort_until_it_ends():
+        while not has_ended.wait(0.1):
+            group.abort()
+
+    if dist.get_rank() == 0:
+        (watchdog := threading.Thread(target=abort_until_it_ends)).start()
+        with pytest.raises(dist.DistBackendError, match="aborted"):
+            dist._reconfigure(2, handles, group=group, timeout=2 * TIMEOUT)
+        has_ended.set()
+        watchdog.join()
+    dist.barrier()
+    dist._reconfigure(3, handles, group=group).wait()
+    assert first_ranks(group) == [0, 1]
+
+
+@needs("_reconfigure")
+def test_an_abort_ends_a_reconfiguration():
+    ranks.run(abort_a_reconfiguration, 2)

@@ -32,6 +32,17 @@ c10::intrusive_ptr<Backend> Backend::follow(SharedGroup& last, const Change& cha
   return backend;
 }
 
+void Backend::abort() {
+  if (getpid() != process_) return;  // A thread of the parent may have held the mutex.
+  ++aborts_;
+  std::unique_lock lock(groups_mutex_);
+  const std::array groups{joining_.lock(), group_};
+  lock.unlock();
+  for (const std::shared_ptr<SharedGroup>& group : groups) {
+    if (group) group->abort("its process group was aborted");
+  }
+}
+
 #ifdef C10D_BACKEND_HAS_RECONFIGURE
 
 /// Returns once all of the group's ranks have come, or else leaves it and throws.
