@@ -50,8 +50,8 @@ def process_group(
     """Makes a process group beside the default one, which may be NCCL's, for a coordinator such as torchft.
 
     Without a store it awaits `reconfigure()`, which needs PyTorch 2.14. With one, its ranks meet there at once.
-    It lasts until it is dropped or destroyed, even if the default group is destroyed. Its members may come from several
-    jobs, so name them by `group_src` and `group_dst`.
+    It outlasts the default group, unless that shrinks or grows. Its members may come from several jobs, so
+    name them by `group_src` and `group_dst`.
     """
     from .standalone import make_group
 

@@ -92,3 +92,12 @@ class _Table(MutableMapping[Any, Any]):
 def _install() -> None:
     for name in _TABLES:
         setattr(c10d, f"_{name}", _Table(name, getattr(c10d, f"_{name}")))
+    unregister_all = c10d._unregister_all_process_groups
+
+    def unregister_listed() -> None:
+        """Functional collectives find a group by its name, also once the default group is gone."""
+        unregister_all()
+        for group in groups():
+            c10d._register_process_group(group.group_name, group)
+
+    c10d._unregister_all_process_groups = unregister_listed

@@ -125,6 +125,7 @@ def live_apart_from_the_default_group():
     dist.barrier()
     dist.destroy_process_group()
     assert first_ranks(group) == [1, 0]
+    assert functional.all_reduce(torch.ones(1), "sum", group).tolist() == [2]
     weak = weakref.ref(group)
     del group, alone
     gc.collect()
