@@ -9,8 +9,8 @@ the user's account read or change data? The code was read for this, and no attac
 | PyTorch's store and NCCL's bootstrap accept anyone. | To reach their port | They belong to PyTorch and NCCL, and a job over Gloo or sockets fails in the same way. Reading them gives no key, and writing them admits no process that lacks one. |
 | State files are not authenticated, and a digest reveals a message of a few bytes. | To read or write the state folder | No hole. A new folder has mode 700 and its files 600, whatever the umask. A tag would not help in a folder that the user has opened to others, since they could still put back an old file, and it would stop streams from resuming under a new key. |
 
-A writer of two stores can still swap the entries of two jobs that run at once under one user's key, and so join their ranks. Only a
-secret for each job can prevent that, and no launcher supplies one. `TAKETURNS_KEY_FILE` does, where a network has such attackers.
+That verdict on the store was too kind: a writer of two stores could join the ranks of two jobs under one user's key. That is
+[now refused](bugs/copied-entries-joined-two-jobs.md) wherever the ranks can tell their stores apart.
 
 The digest detects only accidents, which is enough, since only a holder of the key can send a byte.
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import atexit
 import contextlib
 import functools
+import hmac
 import os
 import threading
 import weakref
@@ -29,7 +30,10 @@ def claimed_twice(rank: int) -> str:
 
 
 class Claims:
-    def __init__(self, store: Any, size: int) -> None:
+    """Their keys in the store derive from a secret, so a process that lacks the job's key contests nothing."""
+
+    def __init__(self, store: Any, size: int, secret: str) -> None:
+        self._secret = secret
         # Its keys need no prefix, since they have the meeting's random name.
         self._store = _without_prefixes(store)
         # PyTorch keeps this object for as long as the group exists.
@@ -53,13 +57,19 @@ class Claims:
             self.contest(meeting, rank)
 
     def _key(self, meeting: str, rank: int) -> str:
-        return f"taketurns/{meeting}/claims/{rank} of {self._size}"
+        return self._hidden(f"{meeting}/claims/{rank} of {self._size}")
+
+    def contest_key(self, meeting: str) -> str:
+        return self._hidden(f"{meeting}/contested")
+
+    def _hidden(self, name: str) -> str:
+        return f"taketurns/{hmac.digest(self._secret.encode(), name.encode(), 'sha256').hex()[:32]}"
 
     def contest(self, meeting: str, rank: int) -> None:
-        Notes(self._store).set(_contest_key(meeting), str(rank))
+        Notes(self._store).set(self.contest_key(meeting), str(rank))
 
     def contested_rank(self, meeting: str) -> int | None:
-        return _contested_rank(self._store, meeting)
+        return _contested_rank(self._store, self.contest_key(meeting))
 
     def make_guard(self) -> Guard | None:
         """None for a store of the program's own making, which may not bear a second user."""
@@ -79,9 +89,10 @@ class Guard:
         self._contested_rank = contested_rank
         self._size = size
 
-    def start(self, meeting: str, group: Any) -> None:
+    def start(self, key: str, group: Any) -> None:
+        """Takes Claims.contest_key() of the group's meeting."""
         stop = threading.Event()
-        thread = threading.Thread(target=self._run, args=(meeting, group, stop), name="taketurns-claims", daemon=True)
+        thread = threading.Thread(target=self._run, args=(key, group, stop), name="taketurns-claims", daemon=True)
 
         def end() -> None:  # So that the store is not in use when the interpreter ends, unless it hangs.
             stop.set()
@@ -90,11 +101,11 @@ class Guard:
         thread.start()
         atexit.register(end)
 
-    def _run(self, meeting: str, group: Any, stop: threading.Event) -> None:
+    def _run(self, contest_key: str, group: Any, stop: threading.Event) -> None:
         # The store may end before the job does. And once a rank is lost, a claimant is its successor.
         with contextlib.suppress(RuntimeError, ValueError):
             while not stop.wait(_CHECK_EVERY) and not group.has_failed() and not group.loss_among(range(self._size)):
-                if (rank := self._contested_rank(meeting)) is not None:
+                if (rank := self._contested_rank(contest_key)) is not None:
                     group.abort(claimed_twice(rank))
 
 
@@ -102,15 +113,11 @@ def _without_prefixes(store: Any) -> Any:
     return getattr(store, "_underlying_non_prefix_store", store)
 
 
-def _ask_between_forks(store: weakref.ref[Any], meeting: str) -> int | None:
+def _ask_between_forks(store: weakref.ref[Any], contest_key: str) -> int | None:
     with _no_fork:
-        return _contested_rank(_without_prefixes(store()), meeting)
+        return _contested_rank(_without_prefixes(store()), contest_key)
 
 
-def _contest_key(meeting: str) -> str:
-    return f"taketurns/{meeting}/contested"
-
-
-def _contested_rank(store: Any, meeting: str) -> int | None:
-    rank = Notes(store).find(_contest_key(meeting)) if store is not None else None
+def _contested_rank(store: Any, contest_key: str) -> int | None:
+    rank = Notes(store).find(contest_key) if store is not None else None
     return None if rank is None else int(rank)

@@ -10,7 +10,7 @@ import socket
 import time
 import warnings
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
@@ -27,6 +27,7 @@ from . import (
     network,
     objects,
     public_addresses,
+    same_store,
     shims,
     untraced,
     wrappers,
@@ -39,6 +40,7 @@ from .watching import watched
 
 _GROUP_SETTINGS = ("silence", "trust_closed_ports")
 _MAX_LISTED = 8
+_FORMAT = 1  # Of what the ranks exchange in the store. Releases up to 0.6 state none.
 _TIME_TO_READ_THE_STORE = 1.0
 
 
@@ -52,6 +54,13 @@ class _Job:
     public: str | None = None  # This rank's address outside its site.
     world: Callable[[], Any] | None = None  # A weak reference to the default group, which may be another backend's.
     owner: str = ""  # Keeps apart the endpoints of ranks that are threads of one process.
+    ways_to_stores: dict[tuple[Any, Any], network.Offer] = dataclasses.field(default_factory=dict)
+
+    def find_store(self, store: Any) -> network.Offer:
+        """That may need a name server, which later groups must not."""
+        if (place := network.host_and_port(store)) not in self.ways_to_stores:
+            self.ways_to_stores[place] = network.offer_toward_store(store)
+        return self.ways_to_stores[place]
 
     def warn_once(self, text: str) -> None:
         if text and text not in self.warnings:
@@ -77,6 +86,25 @@ def _check_same_ranks(own: str, cards: list[Any]) -> None:
     for card in cards:
         if card.get("ranks", own) != own:
             raise different_groups(own, card["ranks"])
+
+
+def _check_same_release(cards: dict[int, Any]) -> None:
+    for rank, card in cards.items():
+        if card.get("format") != _FORMAT:
+            raise ValueError(
+                f"taketurns: rank {rank} on {card['machine']} runs another release. Install the same one for every rank"
+            )
+
+
+@contextlib.contextmanager
+def _leaving_the_store_to_read(rank: int) -> Iterator[None]:
+    """The store may end with rank 0's process, and the others need it to learn the cause."""
+    try:
+        yield
+    except (ValueError, torch.distributed.DistError):
+        if rank == 0:
+            time.sleep(_TIME_TO_READ_THE_STORE)
+        raise
 
 
 def _job_for(is_subgroup: bool, options: Options) -> _Job:
@@ -128,6 +156,21 @@ def _lone_endpoint(key: str, offer: network.Offer, settings: dict[str, str]) -> 
     return native.share_endpoint("", key, listen, interfaces, settings, native.launched_local_processes() or 1)
 
 
+def _choose_host(offer: network.Offer, cards: dict[int, Any], warn: Callable[[str], None] | None) -> str:
+    machine = socket.gethostname()
+    others = sorted({card["machine"] for card in cards.values()} - {machine})
+    offers = {rank: network.Offer(*card["addresses"]) for rank, card in cards.items()}
+    host = network.settle_address(offer, offers, others)
+    if host == network.LOOPBACK == offer.hosts[0] and others and warn:
+        # No error, since containers with different names can share a network.
+        first, second = sorted([machine, others[0]])
+        warn(
+            f"the ranks listen on loopback, but are on both {first} and {second}. "
+            "If joining fails, set TAKETURNS_INTERFACE."
+        )
+    return host
+
+
 def backend_in(carrier: Any) -> Any:
     return _resolve_process_group(carrier.name)._get_backend(torch.device("cpu"))
 
@@ -177,7 +220,8 @@ def _join(request: Any, options: Options, job: _Job) -> tuple[Any, list[Any]]:
     job_ranks = list(request.global_ranks_in_group or range(request.group_size))
     key_offer = job.keys.offer(key_file, is_first=rank == 0)
     job.warn_once(job.keys.warning(key_file))
-    offer = network.offer(interface, request.store, job.warn_once)
+    find_store = functools.partial(job.find_store, request.store)
+    offer = network.offer(interface, find_store, job.warn_once)
     if getattr(request, "enable_reconfigure", False):
         # Its peers may come from any launch, so its key cannot depend on one.
         offer = network.reachable(offer, request.store, bool(public))
@@ -189,57 +233,53 @@ def _join(request: Any, options: Options, job: _Job) -> tuple[Any, list[Any]]:
         return backend_in(carrier), []
     machine = socket.gethostname()
 
-    check_alive = functools.partial(check_can_come, native_group() if is_subgroup else None, job_ranks)
-    rendezvous = Rendezvous(
-        request.store, rank, job_ranks, timeout, check_alive, native_group() if is_subgroup else None
-    )
+    world = native_group() if is_subgroup else None
+    check_alive = functools.partial(check_can_come, world, job_ranks)
+    rendezvous = Rendezvous(request.store, rank, job_ranks, timeout, check_alive, world, job.keys.for_claims(key_file))
     description = _describe(job_ranks)
-    card = {"addresses": offer, "machine": machine, "key": key_offer, "ranks": description}
+    card = {"format": _FORMAT, "addresses": offer, "machine": machine, "key": key_offer, "ranks": description}
     if job.owner:
         card["global rank"] = torch.distributed.get_rank() if torch.distributed.is_initialized() else rank
     with contextlib.closing(native.OutsideWait(job_ranks)) if is_subgroup else contextlib.nullcontext():
         cards = rendezvous.exchange(card)
     _check_same_ranks(description, cards)
-    try:
-        key = job.keys.agree(key_file, dict(zip(job_ranks, cards, strict=True)))
-    except ValueError:
-        if rank == 0:  # The store may end with this process, and the others need it to learn the cause.
-            time.sleep(_TIME_TO_READ_THE_STORE)
-        raise
-    others = sorted({card["machine"] for card in cards} - {machine})
-    offers = {job_rank: network.Offer(*card["addresses"]) for job_rank, card in zip(job_ranks, cards, strict=True)}
-    host = network.settle_address(offer, offers, others)
-    if host == network.LOOPBACK == offer.hosts[0] and others and not interface:
-        # No error, since containers with different names can share a network.
-        first, second = sorted([machine, others[0]])
-        job.warn_once(
-            f"the ranks listen on loopback, but are on both {first} and {second}. "
-            "If joining fails, set TAKETURNS_INTERFACE."
-        )
+    with _leaving_the_store_to_read(rank):
+        _check_same_release(cards_by_rank := dict(zip(job_ranks, cards, strict=True)))
+        key = job.keys.agree(key_file, cards_by_rank, world is not None)
+    exchange = functools.partial(rendezvous.exchange_sealed, key)
+    host = _choose_host(offer, cards_by_rank, None if interface else job.warn_once)
     local_ranks = sum(card["machine"] == machine for card in cards)
     local_ranks = max(local_ranks, native.launched_local_processes() or 1)
 
     interfaces = network.interfaces_at(host, offer)
     endpoint = native.share_endpoint(job.owner, key, network.with_port(host, 0), interfaces, settings, local_ranks)
-    store_at = offer.store or network.offer_toward_store(request.store).store
+    # A subgroup needs none of the searches, since the default group has made them.
+    store_at = find_store().store if world is None else None
     own = public_addresses.Place(
+        job_ranks[rank],
         f"{rendezvous.name}/{rank}",
         public_addresses.machine(),
         host,
         endpoint.port,
         network.other_addresses(endpoint, host),
         None if host == network.LOOPBACK else public or job.public,
-        has_the_store=store_at is not None and not network.is_remote(store_at),
+        store_at,
+        network.host_and_port(request.store)[1],
+        network.own_addresses() if store_at and not network.is_remote(store_at) else [],
     )
     endpoint.answer_to(own.name)
-    places = [public_addresses.Place(*entry) for entry in rendezvous.exchange(own)]
+    places = [public_addresses.Place(*entry) for entry in exchange(own)]
     publics = [place.public for place in places]
-    if not is_subgroup or native_group() is None:  # Otherwise the default group has found them all.
-        publics = public_addresses.find(endpoint, own, places, store_at, rendezvous.exchange)
+    if world is None:
+        silence = min(native.silence_in(group_settings), timeout)
+        with _leaving_the_store_to_read(rank):
+            same_store.check_ports(places)
+            publics = public_addresses.find(endpoint, own, places, exchange, silence)
+            same_store.check_hosts(endpoint, own, places, publics, exchange, silence)
     job.public = publics[rank] or job.public
     members = [network.member(place.addresses(own), outside) for place, outside in zip(places, publics, strict=True)]
     # One of the first two ranks is right, unless both are claimed twice.
-    guard = rendezvous.watch(rendezvous.claims.make_guard) if not is_subgroup and rank < 2 else None
+    guard = rendezvous.watch(rendezvous.claims.make_guard) if not is_subgroup and rank < 2 <= len(cards) else None
     carrier = native.join(
         request.group_id,
         endpoint,
@@ -261,7 +301,7 @@ def _join(request: Any, options: Options, job: _Job) -> tuple[Any, list[Any]]:
         lambda error: group.abort(str(error) or "it was interrupted"),
     )
     if guard is not None:
-        guard.start(rendezvous.name, group)
+        guard.start(rendezvous.claims.contest_key(rendezvous.name), group)
     is_first_on_machine = all(card["machine"] != machine for card in cards[:rank])
     if is_first_on_machine and any(place.host != host for place in places) and not is_subgroup:
         for text in endpoint.statistics()["warnings"]:

@@ -21,23 +21,25 @@ class Keys:
         """What a rank tells the others. All take the first rank's nonce, and repeat its advice if the keys differ."""
         own, nonce = self._user_key(key_file), self.nonce or secrets.token_hex(16)
         advice = {"advice": own.advice()} if is_first else {}
-        return {"nonce": nonce, "proof": _proof(own, nonce), "file": own.file, **advice}
+        # Releases up to 0.6 take an offer without the field "proof" for another release's, and say so.
+        return {"nonce": nonce, "check": _proof(own, nonce), "file": own.file, **advice}
 
     def warning(self, key_file: str) -> str:
         return str(self._user_key(key_file).warning)
 
-    def agree(self, key_file: str, cards: dict[int, Any]) -> str:
-        """Returns the group's key, given each rank's card with its offer."""
+    def for_claims(self, key_file: str) -> str:
+        """A secret that every launch with this key knows, before it has met."""
+        return str(self._user_key(key_file).derive("PyTorch claims"))
+
+    def agree(self, key_file: str, cards: dict[int, Any], is_within_the_job: bool) -> str:
+        """Returns the group's key, given each rank's card with its offer. Within a job, no card can change it."""
         own = self._user_keys[key_file]
-        for rank, card in cards.items():
-            if "proof" not in card["key"]:
-                raise ValueError(f"taketurns: rank {rank} runs another release. Install the same one for every rank")
         first = next(iter(cards))
         is_ours = {rank: _is_proven(own, card["key"]) for rank, card in cards.items()}
         for rank in cards:
             if is_ours[rank] != is_ours[first]:
                 raise ValueError(_describe_difference({first: cards[first], rank: cards[rank]}))
-        return self.derive(key_file, cards[first]["key"]["nonce"])
+        return self.derive(key_file, (is_within_the_job and self.nonce) or cards[first]["key"]["nonce"])
 
     def derive(self, key_file: str, nonce: str) -> str:
         self.nonce = self.nonce or nonce
@@ -55,7 +57,7 @@ def _proof(user_key: Any, nonce: str) -> str:
 
 
 def _is_proven(user_key: Any, offer: dict[str, str]) -> bool:
-    return hmac.compare_digest(offer["proof"], _proof(user_key, offer["nonce"]))
+    return hmac.compare_digest(offer["check"], _proof(user_key, offer["nonce"]))
 
 
 def _describe_difference(two_cards: dict[int, Any]) -> str:

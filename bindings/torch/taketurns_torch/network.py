@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import enum
+import functools
 import ipaddress
 import itertools
 import os
@@ -17,6 +18,7 @@ from . import extension
 
 _BEYOND_THE_ROUTER = "198.51.100.1"  # It is reserved, so only the default route leads there.
 LOOPBACK = "127.0.0.1"
+_PRIVATE = ("10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "fc00::/7", "169.254.0.0/16", "fe80::/10")
 
 
 class Kind(enum.IntEnum):
@@ -45,13 +47,13 @@ class Offer(NamedTuple):
         return _is_loopback(self.hosts[0]) or self.hosts[0] == self.store
 
 
-def offer(interfaces: str, store: Any, warn: Callable[[str], None]) -> Offer:
+def offer(interfaces: str, find_store: Callable[[], Offer], warn: Callable[[str], None]) -> Offer:
     """Without an interface of its own, a job keeps to those that its site has chosen for Gloo or NCCL."""
     if interfaces:
         return offer_interface(interfaces, "TAKETURNS_INTERFACE")
     if of_gloo := _stated("GLOO_SOCKET_IFNAME"):
         return offer_interface(of_gloo, "GLOO_SOCKET_IFNAME")
-    toward_store = offer_toward_store(store)
+    toward_store = find_store()
     if _stated("NCCL_SOCKET_IFNAME"):
         try:
             return _offer_among(extension.load().nccl_interfaces(), toward_store)
@@ -66,7 +68,7 @@ def approach(interfaces: str, member: str, warn: Callable[[str], None]) -> tuple
     addresses = sorted(private.split(","), key=lambda each: address_toward(host_in(each)) == LOOPBACK)
     for first in addresses:
         peer = host_in(first)
-        own = offer(interfaces, types.SimpleNamespace(host=peer), warn)
+        own = offer(interfaces, functools.partial(offer_toward_store, types.SimpleNamespace(host=peer)), warn)
         if hosts := [host for host in own.hosts if kind_of(host) == kind_of(peer)]:
             addresses.remove(first)
             listed = ",".join([first.replace(peer, as_seen_from(hosts[0], peer)), *addresses])
@@ -117,6 +119,11 @@ def offer_toward_store(store: Any) -> Offer:
     return Offer([near, *sorted((host for host in siblings if host != near), key=kind_of)], store=far)
 
 
+def host_and_port(store: Any) -> tuple[str | None, int | None]:
+    store = _without_prefixes(store)
+    return getattr(store, "host", None), getattr(store, "port", None)
+
+
 def _without_prefixes(store: Any) -> Any:
     while hasattr(store, "underlying_store"):
         store = store.underlying_store
@@ -128,9 +135,10 @@ def _connection_to(host: str, port: int) -> tuple[str, str] | None:
 
     The process may also be connected to other stores at the same port.
     """
-    addresses = {_without_zone(address[0]) for *_, address in _resolve(host)}
     connections: list[tuple[str, str]] = extension.load().connections_to_port(port)
-    connections.sort(key=lambda ends: (_without_zone(ends[1]) not in addresses, _is_loopback(ends[1])))
+    if len(set(connections)) > 1:
+        addresses = {_without_zone(address[0]) for *_, address in _resolve(host)}
+        connections.sort(key=lambda ends: (_without_zone(ends[1]) not in addresses, _is_loopback(ends[1])))
     return connections[0] if connections else None
 
 
@@ -171,10 +179,15 @@ def settle_address(own: Offer, offers: dict[int, Offer], other_machines: list[st
     # The others have shown which addresses of the store's machine they can reach, unless there is NAT.
     reached = {_without_zone(offers[rank].store or "") for rank in firm}
     if not own.is_tentative():
-        return _first_of(kind, sorted(own.hosts, key=lambda host: _without_zone(host) not in reached))
-    ours = itertools.chain.from_iterable(extension.load().addresses_by_interface().values())
-    proven: list[str] = [host for host in ours if _without_zone(host) in reached and kind_of(host) == kind]
-    return proven[0] if proven else address_toward(_first_of(kind, next(iter(firm.values()))))
+        host = _first_of(kind, sorted(own.hosts, key=lambda host: _without_zone(host) not in reached))
+        # A rank that has reached the store at a public address is outside this one's private network.
+        outside = [offers[rank] for rank in firm if offers[rank].store and not is_private(str(offers[rank].store))]
+        if outside and not own.named and is_private(host):
+            public = address_toward(_first_of(kind, outside[0].hosts))
+            return host if is_private(public) else public
+        return host
+    proven = [host for host in own_addresses() if _without_zone(host) in reached and kind_of(host) == kind]
+    return min(proven, key=is_private) if proven else address_toward(_first_of(kind, next(iter(firm.values()))))
 
 
 def reachable(own: Offer, store: Any, is_public: bool) -> Offer:
@@ -182,8 +195,7 @@ def reachable(own: Offer, store: Any, is_public: bool) -> Offer:
     name = getattr(_without_prefixes(store), "host", "localhost")
     if own.named or not _is_loopback(own.hosts[0]) or (name in ("localhost", LOOPBACK, "::1") and not is_public):
         return own
-    ours = itertools.chain.from_iterable(extension.load().addresses_by_interface().values())
-    hosts = [address_toward(_BEYOND_THE_ROUTER), *sorted(ours, key=kind_of)]
+    hosts = [address_toward(_BEYOND_THE_ROUTER), *sorted(own_addresses(), key=kind_of)]
     return next((Offer([host]) for host in hosts if not _is_loopback(host)), own)
 
 
@@ -205,10 +217,23 @@ def member(addresses: list[str], public: str | None) -> str:
     return (f"{with_port(public, 0).removesuffix(':0')}=" if public else "") + ",".join(addresses)
 
 
+def own_addresses() -> list[str]:
+    return list(itertools.chain.from_iterable(extension.load().addresses_by_interface().values()))
+
+
 def is_remote(host: str) -> bool:
     """Whether the address is none of this machine's."""
-    ours = itertools.chain.from_iterable(extension.load().addresses_by_interface().values())
-    return not _is_loopback(host) and _without_zone(host) not in map(_without_zone, ours)
+    return not is_among(host, own_addresses())
+
+
+def is_among(host: str, of_a_machine: list[str]) -> bool:
+    return _is_loopback(host) or _without_zone(host) in map(_without_zone, of_a_machine)
+
+
+def is_private(host: str) -> bool:
+    """Python's own test also counts ranges that are only reserved, and leaves out that of carriers' NAT."""
+    address = ipaddress.ip_address(host)
+    return address.is_loopback or any(address in ipaddress.ip_network(each) for each in _PRIVATE)
 
 
 def as_seen_from(own: str, peer: str) -> str:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import hmac
 import json
 import logging
 import secrets
@@ -11,7 +12,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from torch.distributed import DistBackendError, DistError, DistStoreError
+from torch.distributed import DistBackendError, DistError, DistStoreError, HashStore
 
 from .claims import Claims, claimed_twice
 from .notes import Notes
@@ -52,14 +53,17 @@ class Rendezvous:
         timeout: float,
         check: Callable[[], None],
         world: Any = None,
+        secret_of_claims: str = "",
     ) -> None:
         """`check` is called during every wait, and may end it by raising.
 
         In a subgroup of the default group `world`, a rank that gives up ends the others' waits too.
         """
+        if len(job_ranks) == 1:  # It needs no meeting, and PyTorch may give each rank's own group the same name.
+            store = HashStore()
         self._launch = world and world.name()
         self.name = secrets.token_hex(8)
-        self.claims = Claims(store, len(job_ranks))
+        self.claims = Claims(store, len(job_ranks), secret_of_claims)
         self._token = self.name
         self._store = store
         self._notes = Notes(store)
@@ -84,6 +88,20 @@ class Rendezvous:
         entry = json.dumps([self._token, value])
         result = self.watch(lambda: self._take_part(entry))
         return [value for _, value in result["entries"]]
+
+    def exchange_sealed(self, key: str, value: Any) -> list[Any]:
+        """The same, but nobody who lacks the key can change a value, or bring one from another rank or meeting."""
+        text, number = json.dumps(value), self._round + 1
+
+        def seal(rank: int, text: str) -> str:
+            return hmac.digest(key.encode(), f"meeting {self.name} {number} {rank} {text}".encode(), "sha256").hex()
+
+        entries = self.exchange([text, seal(self._rank, text)])
+        for rank, (theirs, their_seal) in enumerate(entries):
+            if not hmac.compare_digest(their_seal, seal(rank, theirs)) or (rank == self._rank and theirs != text):
+                entry = f"the store's entry for rank {self._job_ranks[rank]}"
+                raise DistStoreError(f"taketurns: {entry} has been changed, or is another job's")
+        return [json.loads(theirs) for theirs, _ in entries]
 
     def watch(self, step: Callable[[], Result]) -> Result:
         def check() -> None:

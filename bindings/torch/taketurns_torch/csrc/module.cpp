@@ -85,6 +85,7 @@ void apply_settings(const Texts& texts, GroupOptions& options) {
   options.trust_closed_ports = job.trust_closed_ports;
   options.all_listening = true;                   // They have just told each other their ports.
   options.timeout_after_death = options.silence;  // A script that ends well closes its groups.
+  options.callbacks_keep_their_calls = true;      // The threads that run futures' callbacks differ from rank to rank.
 }
 
 std::unique_ptr<Carrier> join(const std::string& id, std::shared_ptr<GroupEndpoint> endpoint, const std::string& name,
@@ -268,6 +269,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
   module.def("calls_of_this_thread", SharedGroup::calls_of_this_thread);
   module.def("check_message", check_message);
   module.def("is_done_with_gloo", is_done_with_gloo);
+  module.def("silence_in", [](const Texts& texts) { return to_seconds(settings_from(texts).silence); });
   module.def("share_endpoint", share_endpoint);
   module.def("join", join, without_gil);
   module.def("change", change, without_gil);
