@@ -25,10 +25,18 @@ def forget_groups(successor: str) -> None:
         setattr(config, _TAG, tag)
     if "torch._dynamo" in sys.modules:  # Compiled code has ranks, sizes and the names of groups as constants.
         torch.compiler.reset()
+    _forget_flattened_meshes()
     if _DTENSOR in sys.modules:
         _forget_meshes()
         _tell_generations_apart().append(successor)
     wrappers.note_change(successor)
+
+
+def _forget_flattened_meshes() -> None:
+    """Early versions keep them, for each thread, under the root mesh, which a new one of that shape equals."""
+    resources = importlib.import_module("torch.distributed.device_mesh")._mesh_resources
+    for name in ("root_to_flatten_mapping", "flatten_name_to_root_dims"):
+        getattr(resources, name, {}).clear()
 
 
 @functools.cache

@@ -11,7 +11,7 @@ from typing import Any, NoReturn
 
 from torch.distributed import distributed_c10d as c10d
 
-from . import NAME, caches, extension, gloo_groups, held_signals, network, objects, standalone, unlisted
+from . import NAME, caches, extension, gloo_groups, held_signals, network, objects, standalone, unlisted, untraced
 from . import join as joining
 from .lookup import is_ours_alone, native_group
 from .options import Options
@@ -43,11 +43,13 @@ class Generation:
 _histories: weakref.WeakKeyDictionary[Any, tuple[bool | str, bool]] = weakref.WeakKeyDictionary()
 
 
+@untraced.with_callees
 def shrink(excluded: Sequence[int] = (), group: Any = None) -> Any:
     """Replaces the group by one without the ranks that have failed or are excluded, and returns that."""
     return _change(group, excluded, 0, None)
 
 
+@untraced.with_callees
 def grow(newcomers: int = 1, patience: timedelta | None = None) -> Any:
     """Shrinks the default group, and takes in processes that wait in join(). After `patience` it takes fewer."""
     return _change(None, (), newcomers, patience)
@@ -60,6 +62,7 @@ def address() -> str:
     return f"{network.member([first, *others], joining.public_address())}/{name}/{joining.launch_nonce()}"
 
 
+@untraced.with_callees
 def join(
     address: str, timeout: timedelta = c10d.default_pg_timeout, options: Options | None = None, store: Any = None
 ) -> Any:
