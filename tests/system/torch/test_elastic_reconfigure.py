@@ -188,6 +188,68 @@ def test_a_coordinator_may_part_a_group_and_the_halves_stay_apart():
     ranks.run(reconfigure_in_halves, 4)
 
 
+def reconfigure_beside_a_side_that_went_on():
+    """Rank 2 has been left out. It lists a spare, and then members too, while those sum without it."""
+    rank, store, goes_on = start_reconfigurable(4)
+    handles = [store.get(f"handle {each}").decode() for each in range(4)]
+    assert rank == 3 or goes_on(1, [0, 1, 2])
+    ranks.tell(f"configured {rank}")
+    for each in range(4):
+        ranks.hear(f"configured {each}")
+    assert goes_on(2, [0, 1] if rank < 2 else [2, 3])
+    if rank < 2:
+        total = torch.zeros(2)
+        while not total[1]:
+            dist.all_reduce(total := torch.tensor([10**rank, store.check(["tried 2", "tried 3"])]))
+            assert total[0] == 11
+            time.sleep(0.01)
+    else:
+        dist.all_reduce(total := torch.tensor(10**rank))
+        assert total == 1100
+        ranks.tell(f"summed {rank}")
+        ranks.hear(f"summed {5 - rank}")
+        for uuid, members in [(1, [0, 1, 2, 3]), (3, [0, 2, 3]), (4, [2, 3, 0, 1])]:
+            with pytest.raises(RuntimeError):
+                dist._reconfigure(uuid, [handles[each] for each in members], timeout=timedelta(seconds=1)).wait()
+            with pytest.raises(RuntimeError):
+                dist.all_reduce(total)
+        store.set(f"tried {rank}", "")
+    ranks.tell(f"done {rank}")
+    for each in range(4):
+        ranks.hear(f"done {each}")
+    assert goes_on(5, [0, 1, 2, 3])
+
+
+@needs("_reconfigure")
+def test_a_rank_that_was_left_out_can_neither_reach_nor_disturb_those_that_went_on():
+    ranks.run(reconfigure_beside_a_side_that_went_on, 4)
+
+
+def reconfigure_on_both_sides(first, sides):
+    rank, _, goes_on = start_reconfigurable(4)
+    assert rank not in first or goes_on(1, first)
+    ranks.tell(f"configured {rank}")
+    for each in first:
+        ranks.hear(f"configured {each}")
+    try:
+        went_on = goes_on(2, next(side for side in sides if rank in side))
+    except RuntimeError:
+        went_on = False
+    ranks.tell(f"tried {rank}")
+    for each in range(4):
+        ranks.hear(f"tried {each}")
+    assert goes_on(3, [0, 1, 2, 3])
+    dist.all_reduce(successes := torch.tensor(int(went_on)))
+    assert successes <= 2
+
+
+@needs("_reconfigure")
+@pytest.mark.xfail(strict=True, reason="a known issue")
+@pytest.mark.parametrize("first", [[0, 1, 2, 3], [0, 1, 2]], ids=["halves", "spare"])
+def test_two_coordinators_cannot_reconfigure_both_sides(first):
+    ranks.run(reconfigure_on_both_sides, 4, first, [[0, 1], [2, 3]])
+
+
 def reconfigure_after_a_late_survivor(late):
     rank, store, goes_on = start_reconfigurable(3)
     handles = [store.get(f"handle {each}").decode() for each in range(2)]
