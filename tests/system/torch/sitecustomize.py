@@ -9,7 +9,7 @@ import os
 import sys
 from pathlib import Path
 
-_FACTORIES = "ones zeros empty full tensor arange rand randn randint eye linspace".split()
+_FACTORIES = ["ones", "zeros", "empty", "full", "tensor", "arange", "rand", "randn", "randint", "eye", "linspace"]
 _LAYERS = str(Path("torch", "nn", "modules"))
 
 

@@ -58,7 +58,8 @@ void bind_signals(pybind11::module_& module) {
       .def("put_off", &Hold::put_off, WithoutGil())
       .def("end", &Hold::end, WithoutGil());
   // Python's own log may be in the middle of a write that the signal has interrupted.
-  module.def("warn", [](const std::string& text) { LOG(WARNING) << "taketurns: " << text; }, WithoutGil());
+  module.def(
+      "warn", [](const std::string& text) { LOG(WARNING) << "taketurns: " << text; }, WithoutGil());
   module.def("last_call", Task::last_number);
   module.def("await_collectives", await_collectives, WithoutGil());
   module.def("shortest_timeout", shortest_timeout, WithoutGil());
