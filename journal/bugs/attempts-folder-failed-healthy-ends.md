@@ -19,9 +19,11 @@ The looks shared the state folder's threads. Each end made its peer's subfolder 
 
 The shared folder has threads of its own, on which openings come first and idle looks last. An end makes only its own files, readable by all who can read the folder. The other two are handled as any disk's faults are.
 
+A tester then found that a look of over 3 s stalled a stream for ever, and that a long queue of looks did so too. A lease now runs from the read of the end's own file, which comes last. Looks that are too slow even so count toward the timeout.
+
 ## Test
 
-`SharedFolderThreads.*`, `AttemptFiles.CanBeRead*`, `AttemptsFolder.ThatHangs*`, and four scripts in `durable`.
+`SharedFolderThreads.*`, `AttemptFiles.CanBeRead*`, `AttemptsFolder.ThatHangs*`, `AttemptsFolder.ThatIsTooSlow*`, `AttemptsFolder.GrantsALease*`, and six scripts in `durable`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The lease kept the two from handing over at the same time, but the cursor was re
 
 With a folder, the elder is handed nothing that arrives after the opening. It also leaves in its file how far it has taken or committed since. The sender also knows when its last receiver took a message. A successor whose cursor is before that fails with `history_lost`, and says to read it again.
 
-A tester broke the first fix three times. An elder that closed at once left no count, and now does so as it closes. A successor that opened again no longer read the elder's file, and now reads the last eight. An elder with a hung mount could leave nothing, so the sender's knowledge now counts with a folder too.
+A tester broke the first fix three times. An elder that closed at once left no count, and now does so as it closes. A successor that opened again no longer read the elder's file, and now reads the last eight. An elder with a hung mount could leave nothing, so the sender's knowledge now counts with a folder too. A commit that came before the opening used to fail the sender as well, and now fails only the successor if the elder was still heard after that opening.
 
 ## Test
 

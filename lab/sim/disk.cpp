@@ -42,7 +42,7 @@ void SimulatedDisk::run(Urgency urgency, Work work, Report report) {
   } catch (const Error& failure) {
     error = failure;
   }
-  queue_.after(options_.min_sync_time, [dispatch = dispatch_, report, error] { dispatch([=] { report(error); }); });
+  queue_.after(shared_reply_time_, [dispatch = dispatch_, report, error] { dispatch([=] { report(error); }); });
 }
 
 void SimulatedDisk::fire() {

@@ -35,6 +35,8 @@ class SimulatedDisk : public Disk, private SharedFolders, private Timer {
   Duration uptime() const override;
   SharedFolders& shared_folders() override { return *this; }
   SharedView& shared_view() { return shared_view_; }
+  /// Work on the shared folders is reported this long after it was done.
+  void set_shared_reply_time(Duration time) { shared_reply_time_ = time; }
   /// No work on the shared folders that is given from now on begins before `time`.
   void hang_shared_until(Time time) { shared_hung_until_ = time; }
   /// The time since boot leaves out a pause of this length, as a hypervisor can make it do.
@@ -98,7 +100,8 @@ class SimulatedDisk : public Disk, private SharedFolders, private Timer {
   Duration uptime_offset_{};
   uint64_t lock_;
   uint64_t folder_ = lock_;
-  SharedView shared_view_;
+  SharedView shared_view_{*this};
+  Duration shared_reply_time_ = options_.min_sync_time;
   Time shared_hung_until_;
   Files cached_;
   Files durable_;

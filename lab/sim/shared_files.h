@@ -13,10 +13,13 @@ using SharedStore = std::map<std::string, std::string>;
 
 class SharedView final : public SharedFiles {
  public:
+  explicit SharedView(const Disk& disk) : disk_(disk) {}
+
   void mount(std::shared_ptr<SharedStore> store) { store_ = std::move(store); }
   /// From now on it remembers for ever that a name was missing, and each listing until it changes that folder itself.
   void cache() { caches_ = true; }
 
+  Duration uptime() const override { return disk_.uptime(); }
   void make_folder(const std::string& /*folder*/) override { store(); }
   std::vector<std::string> list(const std::string& folder) override;
   bool create(const std::string& file, std::string_view text) override;
@@ -27,6 +30,7 @@ class SharedView final : public SharedFiles {
   SharedStore& store() const;
   bool has(const std::string& file);
 
+  const Disk& disk_;
   std::shared_ptr<SharedStore> store_;
   bool caches_ = false;
   std::set<std::string> missing_;

@@ -6,6 +6,7 @@
 
 #include "base/real_now.h"
 #include "disk/storage_error.h"
+#include "disk/uncached_files.h"
 #include "durable/digest.h"
 #include "os/background_thread.h"
 
@@ -100,11 +101,11 @@ class FolderDisk::Queue {
 FolderDisk::FolderDisk(std::filesystem::path folder, std::function<void()> wake, TransportClock clock)
     : clock_(clock),
       queue_(std::make_shared<Queue>(std::move(folder), std::move(wake))),
-      shared_(queue_->wake),
+      shared_(queue_->wake, clock),
       lock_(name_of(read_boot(), queue_->folder.value().inode())),
       folder_(queue_->folder.value().lasting_name()) {}
 
-Duration FolderDisk::uptime() const { return clock_.from_real(Time(time_since_boot())).time_since_epoch(); }
+Duration FolderDisk::uptime() const { return UncachedFiles(clock_).uptime(); }
 
 void FolderDisk::close() {
   shared_.close();

@@ -28,7 +28,7 @@ struct SharedFolderThreads::Queue {
   };
   using Jobs = std::list<Job>;
 
-  explicit Queue(std::function<void()> on_finished) : wake(std::move(on_finished)) {}
+  Queue(std::function<void()> on_finished, TransportClock clock) : wake(std::move(on_finished)), files(clock) {}
 
   Jobs& waiting_with(Urgency urgency) { return waiting.at(static_cast<size_t>(urgency)); }
   size_t startable() const {
@@ -36,7 +36,6 @@ struct SharedFolderThreads::Queue {
   }
 
   void serve() {
-    UncachedFiles files;
     std::unique_lock lock(mutex);
     while (true) {
       work_came.wait(lock, [this] { return closed || startable() > 0; });
@@ -66,6 +65,7 @@ struct SharedFolderThreads::Queue {
   }
 
   const std::function<void()> wake;
+  UncachedFiles files;
   std::mutex mutex;
   SteadyCondition work_came;
   SteadyCondition job_ended;
@@ -77,8 +77,8 @@ struct SharedFolderThreads::Queue {
   bool closed = false;
 };
 
-SharedFolderThreads::SharedFolderThreads(std::function<void()> wake)
-    : queue_(std::make_shared<Queue>(std::move(wake))) {}
+SharedFolderThreads::SharedFolderThreads(std::function<void()> wake, TransportClock clock)
+    : queue_(std::make_shared<Queue>(std::move(wake), clock)) {}
 
 void SharedFolderThreads::run(Urgency urgency, Work work, Report report) {
   Queue& queue = *queue_;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <thread>
 
+#include "os/transport_clock.h"
 #include "platform/platform.h"
 
 namespace taketurns {
@@ -11,7 +12,7 @@ namespace taketurns {
 class SharedFolderThreads final : public SharedFolders {
  public:
   /// `wake` is called from any thread when report_finished() has something to do.
-  explicit SharedFolderThreads(std::function<void()> wake);
+  explicit SharedFolderThreads(std::function<void()> wake, TransportClock clock = TransportClock(1));
   ~SharedFolderThreads() { close(); }
 
   void run(Urgency urgency, Work work, Report report) override;

@@ -36,18 +36,22 @@ struct FolderLease::Look {
     Standing standing = Standing::absent;
   };
 
+  // The lease runs from the read of this end's own file, so that comes last.
   void read(SharedFiles& files) {
-    AttemptFiles own_files(files, own_folder);
-    own.standing = own_files.standing_of(own.attempt);
     for (std::optional<Subject>* other : {&peer, &candidate}) {
       if (*other) (*other)->standing = AttemptFiles(files, peer_folder).standing_of((*other)->attempt);
     }
-    if (own.standing != Standing::latest) return;
+    AttemptFiles own_files(files, own_folder);
+    std::vector<std::pair<uint32_t, ActedOn>> counts;
     for (const uint32_t number : predecessors) {
-      const std::optional<ActedOn> count = own_files.new_count_of(number, resumed_at);
-      if (count) own_files.heed_count(number, *count);
-      is_cursor_old |= count.has_value();
+      if (const std::optional<ActedOn> count = own_files.new_count_of(number, resumed_at))
+        counts.emplace_back(number, *count);
     }
+    uptime = files.uptime();
+    own.standing = own_files.standing_of(own.attempt);
+    if (own.standing != Standing::latest) return;
+    for (const auto& [number, count] : counts) own_files.heed_count(number, count);
+    is_cursor_old = !counts.empty();
   }
 
   std::string own_folder;
@@ -58,10 +62,11 @@ struct FolderLease::Look {
   std::vector<uint32_t> predecessors;
   uint64_t resumed_at = 0;
   bool is_cursor_old = false;
+  Duration uptime{};
   // These are from when it began.
   uint64_t arrived = 0;
   uint64_t taken = 0;
-  Duration uptime{};
+  Time began;
   Duration frozen{};
 };
 
@@ -162,6 +167,7 @@ void FolderLease::watch() {
 
 // Routine looks wait behind all others, so one that is late shows nothing while those end.
 Duration FolderLease::wait() const {
+  if (too_slow_since_) return clock_.awake() - *too_slow_since_;
   if (urgent_since_) return clock_.awake() - *urgent_since_;
   return routine_since_ ? disk_.shared_stuck_for(*routine_since_) : Duration{};
 }
@@ -181,12 +187,14 @@ void FolderLease::begin_look(Urgency urgency) {
   if (resumed_at_ && taken_ == 0 && is_urgent) look->predecessors = predecessors_, look->resumed_at = *resumed_at_;
   look->arrived = arrived_;
   look->taken = taken_;
-  look->uptime = disk_.uptime();
+  look->began = clock_.awake();
   look->frozen = frozen();
   auto then = [this, look, is_urgent, waiters = is_urgent ? std::exchange(waiters_, {}) : decltype(waiters_)()] {
     if (!take_bad_news(*look)) return;
     // A loop that is polled rarely is frozen during each look, so one that began after any new freeze will do.
     if (look->frozen != frozen_at_look_) frozen_at_look_ = frozen();
+    const bool is_spent = disk_.uptime() - look->uptime >= kLease && look->frozen == frozen();
+    too_slow_since_ = is_spent ? too_slow_since_.value_or(look->began) : std::optional<Time>();
     taken_as_latest_ = std::max(taken_as_latest_, look->taken);
     if (is_urgent) renew(*look);
     for (const std::function<void()>& waiter : waiters) waiter();

@@ -67,7 +67,7 @@ class FolderLease {
 
   /// Call it about once a second or more, so that an idle end learns of its successor.
   void watch();
-  /// For how long the folder has not answered.
+  /// For how long the folder has not answered in time.
   Duration wait() const;
 
  private:
@@ -113,11 +113,12 @@ class FolderLease {
   bool leaves_counts_ = false;
   std::vector<std::function<void()>> waiters_;
   bool wants_look_ = false;
-  Duration renewed_at_ = -kLease;  // By Disk::uptime(), when the last urgent look began.
+  Duration renewed_at_ = -kLease;  // By Disk::uptime(), when the last urgent look read this end's file.
   Duration frozen_at_look_{};
-  // These three are measured by Clock::awake(). The first two are set while such a job is under way.
+  // These four are measured by Clock::awake(). The first two are set while such a job is under way.
   std::optional<Time> urgent_since_;
   std::optional<Time> routine_since_;
+  std::optional<Time> too_slow_since_;  // Each look since then has outlasted the lease that it would grant.
   Time last_looked_ = clock_.awake();
 };
 

@@ -64,9 +64,10 @@ class LastHandOver {
     const bool follows_gap = stamp - std::exchange(stamp_, stamp) >= longest_gap;
     if (std::exchange(handed_over_, handed_over) != handed_over && !follows_gap) took_at_ = alive_at_;
   }
-  /// Whether another receiver has taken a message since this one's opening, beyond those that this one began with.
-  bool shows_rival_of(uint64_t incarnation, Duration opened, uint64_t messages) const {
-    return incarnation != incarnation_ && took_at_ > opened && handed_over_ > messages;
+  /// Whether another receiver was still at work after this one's opening, beyond the `messages` that it began with.
+  bool shows_rival_of(uint64_t incarnation, Duration opened, uint64_t messages, uint64_t acknowledged) const {
+    return incarnation != incarnation_ && handed_over_ > messages &&
+           (acknowledged > messages ? alive_at_ : took_at_) > opened;
   }
 
  private:

@@ -156,6 +156,8 @@ class Crypto {
 /// listing until it changes that folder itself, and may remember that a name was missing.
 class SharedFiles {
  public:
+  /// As Disk::uptime().
+  virtual Duration uptime() const = 0;
   /// The folder above it must exist.
   virtual void make_folder(const std::string& folder) = 0;
   virtual std::vector<std::string> list(const std::string& folder) = 0;

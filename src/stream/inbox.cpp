@@ -276,14 +276,19 @@ void Inbox::on_failed() {
   reassembly_.forget_unreceived();
   reassembly_.withdraw();
   if (session_ == nullptr) return;
-  const std::optional<Reset> failure = reset_for(binding_);
-  failure ? send_failure(*failure) : detach();
+  if (const std::optional<Reset> failure = reset_for(binding_)) return send_failure(*failure);
+  if (folder() && folder()->is_lost()) send_status();  // Its sender then knows that it ran beside its successor.
+  detach();
+}
+
+void Inbox::send_status() {
+  status_owed_ = answer_accepted_;
+  if (const std::optional<Status> status = take_status()) session_->send(*status);
 }
 
 // A Status goes before the Reset, because earlier commits still count and their Status may have been lost.
 void Inbox::send_failure(const Reset& failure) {
-  status_owed_ = answer_accepted_;
-  if (const std::optional<Status> status = take_status()) session_->send(*status);
+  send_status();
   session_->send(failure);
 }
 

@@ -81,6 +81,7 @@ class Inbox final : public ReceiveStream, public StreamEnd {
   Detached detached(const Binding& binding, Detached::Cause cause) const;
   void answer();
   Status keepalive(const Binding& binding) const;
+  void send_status();
   void send_failure(const Reset& failure);
   void detach();
   void assert_invariants() const;

@@ -76,7 +76,7 @@ bool Outbox::repeats_predecessors_messages(const Answer& answer) const {
   if (!durability_ || !answer.minds_repeats || fence_.judge(receiver) != Fence::Verdict::admitted) return false;
   return receiver.origin.lock != fence_.credentials().peer_origin.lock &&
          durability_->last_hand_over.shows_rival_of(receiver.incarnation, durability_->lease.stamp() - answer.stamp,
-                                                    answer.handed_over);
+                                                    answer.handed_over, ledger().wanted().cursor.messages);
 }
 
 void Outbox::refuse_receiver(const Reset& reset) {

@@ -138,6 +138,24 @@ TEST_F(AttemptsFolder, ThatHangsStallsAndFailsBothEnds) {
   }
 }
 
+TEST_F(AttemptsFolder, ThatIsTooSlowForALeaseFailsTheStreamAtItsTimeout) {
+  options.timeout = 10s;
+  start(a, b);
+  b.host.disk().set_shared_reply_time(kLease + 200ms);
+  sender->send({messages[0]});
+  bed.run_for(12s);
+  EXPECT_EQ(failure_of(*sink->stream), ErrorCode::storage);
+}
+
+TEST_F(AttemptsFolder, GrantsALeaseFromTheReadThoughTheLookHasWaitedLong) {
+  start(a, b);
+  b.host.disk().hang_shared_until(bed.now() + kLease + 1s);
+  b.host.disk().set_shared_reply_time(2s);
+  const size_t before = sink->messages.size();
+  sender->send({messages[0]});
+  EXPECT_LT(bed.run_until([&] { return sink->messages.size() > before; }), kLease + 3100ms);
+}
+
 TEST_F(AttemptsFolder, GetsNoAttemptFromAStreamThatWasClosedWhileItHung) {
   other.host.disk().hang_shared_until(bed.now() + 8s);
   other.transport->open_sender(b.host.address(), "s", other.with_version(options));
@@ -237,6 +255,18 @@ TEST_P(SharedJournal, GetsNoMessageTwiceThoughTheSuccessorOpensAgainWhileTheElde
   despite_exceptions([&] { elder->commit(end); });
   EXPECT_FALSE(successor_gets_a_message());
   EXPECT_EQ(failure_of(*successor), ErrorCode::history_lost);
+}
+
+TEST_P(SharedJournal, KeepsItsSenderIfACommitCameBetweenTheSuccessorsReadAndItsOpening) {
+  const Cursor end = elder->receive().value().end;
+  elder->commit(end);
+  bed.run_for(500ms);
+  successor = open_receiver(other, 1, {});
+  EXPECT_FALSE(successor_gets_a_message());
+  EXPECT_EQ(failure_of(*successor), ErrorCode::history_lost);
+  successor = nullptr;
+  successor = open_receiver(other, 2, end);
+  EXPECT_NE(bed.run_until([&] { return successor->has_message(); }), kForever);
 }
 
 TEST_P(SharedJournal, GetsAMessageAgainOnceTheCursorWasReadAfterTheEldersEnd) {

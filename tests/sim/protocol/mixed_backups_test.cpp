@@ -136,6 +136,7 @@ class MixedBackups : TwoMachines {
     if (!failure_of(*sender_) && next < kLength) sender_->send(Payload::copy_of(bytes_of({&source_[next], 1})));
   } catch (const Error& error) {
     EXPECT_TRUE(is_changed_) << error.what();
+    EXPECT_THAT(error.what(), testing::HasSubstr("are not the ones"));
   }
 
   void receive() {

@@ -12,6 +12,7 @@ from relay import Relay
 from rig import Child, Rig, free_address, freeze, kill, replace_folder, thaw, wait_for, whole_lines
 
 SIZE = 700_000_001
+BOOT_IN_CLAIM = 72
 RESTARTS = ["wipe", "rollback", "damage", "rubbish", "move"]
 UPSETS = ["freeze", "cut", "nat", "harm", "twin", "heir"]
 
@@ -109,6 +110,8 @@ class Transfer:
                         data[self.rig.random.randrange(len(data))] ^= 0x55
                     path.write_bytes(data)
         elif how == "rubbish" and end == "recv" and self.has_written() and self.acked < SIZE // 2:
+            for claim in state.glob("*.claim"):  # It ends with the name of the boot, which a power cut changes.
+                claim.write_bytes(claim.read_bytes()[:BOOT_IN_CLAIM])
             self.rubbish_at.append(self.out.stat().st_size)
             with self.out.open("ab") as out, self.source.open("rb") as source:
                 out.write(bytes(byte ^ 0xFF for byte in os.pread(source.fileno(), 70_001, self.rubbish_at[-1])))

@@ -385,6 +385,10 @@ void Application::step() {
   destroy_stream();
 }
 
+void Application::count_pause() {
+  incarnation_->time_away += std::max(setup_.queue.now() - std::exchange(paused_since_, kNever), Duration{});
+}
+
 void Application::observe() {
   Incarnation& seen = *incarnation_;
   const StreamStatus status = open_end().status();
@@ -406,7 +410,7 @@ void Application::observe() {
   }
   if (seen.is_over()) on_over();
   if (!status.error) return;
-  seen.longest_absence = seen.all_clock_jumps + std::max(setup_.queue.now() - seen.first_paused, Duration{});
+  count_pause();
   setup_.stream.failure.on_failed(seen, *status.error);
   if (status.error->code() == ErrorCode::fenced) return reopen_if_latest();
   if (setup_.random.chance(0.3)) return;

@@ -41,9 +41,13 @@ class Application {
   CheckedStream& stream() { return setup_.stream; }
   void note_clock_jump(Duration step) {
     if (incarnation_->first_flowed == kNever) incarnation_->clock_jumps += step;
-    incarnation_->all_clock_jumps += step;
+    incarnation_->time_away += step;
   }
-  void note_pause() { incarnation_->first_paused = std::min(incarnation_->first_paused, setup_.queue.now()); }
+  /// Call it once the host is paused. The timer then runs at its waking.
+  void note_pause() {
+    if (std::exchange(paused_since_, std::min(paused_since_, setup_.queue.now())) != kNever) return;
+    setup_.transport.call_at(setup_.transport.now(), [this] { count_pause(); });
+  }
   void mark_superseded() { incarnation_->superseded = true; }
   /// Destroys the stream, if it is open, and opens it again.
   void open();
@@ -70,12 +74,14 @@ class Application {
  private:
   void close();
   void step();
+  void count_pause();
   void observe();
   void reopen_if_latest();
 
   Role role_;
   Duration longest_think_{};
   int delays_left_ = 0;
+  Time paused_since_ = kNever;
   bool was_fenced_ = false;
   Time thinking_until_{};
 };

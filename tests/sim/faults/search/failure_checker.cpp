@@ -49,7 +49,7 @@ void FailureChecker::on_failed(const Incarnation& end, const Error& error) {
   const bool is_on_record = receiver.saves_cursor && stream_.statement == Statement::attempts;
   if (says(error, "neither end has a record") && receiver.lost_state() && !is_on_record) return;
   if (says(error, "was frozen for") && stream_.statement == Statement::attempts &&
-      end.longest_absence > std::max(stream_.ends[end.role].timeout, kSuccessorsWait))
+      end.time_away > std::max(stream_.ends[end.role].timeout, kSuccessorsWait))
     return;
   if (says(error, "predecessor was still running") && receiver.had_two_at_once && receiver.saves_cursor) return;
   if (gave_up_a_flush(stream_, error) || really_happened(end, error.code())) return;

@@ -26,9 +26,7 @@ struct Incarnation {
   Time opened;
   /// Before it first flowed, its clock jumped by this much. To every host that is the same as a freeze of an older one.
   Duration clock_jumps{};
-  Duration all_clock_jumps{};
-  Time first_paused = kNever;
-  Duration longest_absence{};      ///< At its failure: the most for which it can have seemed frozen.
+  Duration time_away{};            ///< The sum of all its pauses and of all jumps of its clock.
   const Source* source = nullptr;  ///< A sender's.
   StreamState state = StreamState::opening;
   Time first_flowed = kNever;
