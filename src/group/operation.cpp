@@ -134,6 +134,7 @@ bool Operation::State::wait_for(Duration limit, Counted counted) {
 }
 
 void Operation::State::block(Duration limit, Counted counted) {
+  const Uncancellable uncancellable;
   const Time end = std::chrono::steady_clock::now() + limit;
   group_->home.require_current();
   if (collective::Places::is_in_a_callback())

@@ -67,10 +67,10 @@ std::string describe_mismatch(const Signature& own, const Signature& other, cons
         "make its collectives on its own thread. If all do, set callbacks_keep_their_calls",
         is_own ? self : peer, call, is_own ? peer : self);
   }
-  if (own.label != other.label) {
-    return fmt::format("{} called {} with {}, but {} with {}. {}", self, call, describe(own.label), peer,
-                       describe(other.label), kRule);
-  }
+  // The labels come first, since ranks that are told of the failure get only its beginning.
+  if (own.label != other.label)
+    return fmt::format("{} has {}, but {} {}, in {}. {}", self, describe(own.label), peer, describe(other.label), call,
+                       kRule);
   if (own.element != other.element) {
     return fmt::format("in {}, {} has {}, but {} has {}", call, self, describe(own.element), peer,
                        describe(other.element));

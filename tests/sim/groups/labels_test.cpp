@@ -1,5 +1,6 @@
 // Calls whose labels differ, while the packets that say so are lost.
 #include "collective/simulated_job.h"
+#include "membership/farewell.h"
 
 namespace taketurns::collective {
 namespace {
@@ -27,6 +28,16 @@ TEST(Labels, ThatDifferTakeNoDataThoughItOutrunsTheSignature) {
   for (const Outcome& outcome : job.outcomes)
     EXPECT_TRUE(outcome.error && outcome.error->code() == ErrorCode::incompatible);
   EXPECT_TRUE(job.data[1] == pattern(1, 200'000));
+}
+
+// Rank 0 may hear of the failure before it gets rank 1's call, and a farewell is short.
+TEST(Labels, ThatDifferAreBothNamedInAFarewell) {
+  Signature own{.kind = CallKind::all_reduce, .size = 4'000'000};
+  Signature other = own;
+  own.label.fill('x');
+  std::ranges::copy(std::string_view("loss"), other.label.begin());
+  EXPECT_THAT(to_reason(mismatch_in(2, describe_mismatch(own, other, "rank 0", "rank 1"))),
+              testing::AllOf(HasSubstr(std::string(63, 'x')), HasSubstr("the label \"loss\"")));
 }
 
 }  // namespace

@@ -155,8 +155,8 @@ TEST(CppThreads, LeaveTheirEndpointWorkingIfTheyAreCancelled) {
     std::ignore = selector.wait(kForever);
   });
   EXPECT_EQ(receiver.receive(kForever).payload.bytes.size(), bytes.size());
-  cancelled([] {
-    const GroupEndpoint own({{.listen = Address::resolve("127.0.0.1:0"), .key = Key::generate()}});
+  cancelled([key = Key::generate()] {
+    const GroupEndpoint own({{.listen = Address::resolve("127.0.0.1:0"), .key = key}});
     Group(own, {.members = {own.address(), own.address().with_port(1)}}).barrier().wait(std::chrono::milliseconds(20));
   });
   cancelled([&] { endpoint.close(); });

@@ -105,7 +105,7 @@ def join_quietly():
 
 
 def test_only_a_misspelt_variable_is_named():
-    real = {f"TAKETURNS_{name.upper()}": "" for name in vars(Options())}
+    real = {f"TAKETURNS_{name.upper()}": "" for name in Options().texts()}
     (output,) = ranks.run(join_quietly, 1, TAKETURNS_KEYFILE="key", **real)
     assert re.findall(r"TAKETURNS_\w+", output) == ["TAKETURNS_KEYFILE", "TAKETURNS_KEY_FILE"]
 
