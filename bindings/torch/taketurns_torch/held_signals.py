@@ -169,8 +169,8 @@ def _run_first_handler() -> None:
         if "torch.distributed.c10d_logger" in modules:  # The call that it interrupts stays the program's last.
             after.callback(extension.load().keep_last_calls())
         for number in list(_held.frames)[:1]:
-            frame, handler = _held.frames.pop(number), _unwrapped(_signal.getsignal(number))
-            if callable(handler):
+            frame = _held.frames.pop(number, ...)  # A further signal may just have run it.
+            if frame is not ... and callable(handler := _unwrapped(_signal.getsignal(number))):
                 handler(number, frame)
 
 

@@ -447,3 +447,5 @@ extern "C" void late_stall() {
 extern "C" void late_sleep(double duration) {
   current_queue(current_device).add([] {}, duration);
 }
+
+extern "C" void late_synchronize() { Guard().synchronizeDevice(current_device); }

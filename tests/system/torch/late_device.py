@@ -103,7 +103,8 @@ def current_stream(device=None):
 
 
 def synchronize(device=None):
-    torch.accelerator.synchronize(device)
+    """PyTorch 2.7's own function does nothing for such a device."""
+    _library().late_synchronize()
 
 
 @contextlib.contextmanager
