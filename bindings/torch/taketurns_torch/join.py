@@ -153,7 +153,7 @@ def _lone_endpoint(key: str, offer: network.Offer, settings: dict[str, str]) -> 
     """For a rank that must listen before it knows of any other."""
     native, host = extension.load(), offer.hosts[0]
     listen, interfaces = network.with_port(host, 0), network.interfaces_at(host, offer)
-    return native.share_endpoint("", key, listen, interfaces, settings, native.launched_local_processes() or 1)
+    return native.share_endpoint(key, "", listen, interfaces, settings, native.launched_local_processes() or 1)
 
 
 def _choose_host(offer: network.Offer, cards: dict[int, Any], warn: Callable[[str], None] | None) -> str:
@@ -252,7 +252,7 @@ def _join(request: Any, options: Options, job: _Job) -> tuple[Any, list[Any]]:
     local_ranks = max(local_ranks, native.launched_local_processes() or 1)
 
     interfaces = network.interfaces_at(host, offer)
-    endpoint = native.share_endpoint(job.owner, key, network.with_port(host, 0), interfaces, settings, local_ranks)
+    endpoint = native.share_endpoint(key, job.owner, network.with_port(host, 0), interfaces, settings, local_ranks)
     # A subgroup needs none of the searches, since the default group has made them.
     store_at = find_store().store if world is None else None
     own = public_addresses.Place(

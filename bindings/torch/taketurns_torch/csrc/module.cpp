@@ -31,8 +31,8 @@ struct ClosableWait {
 
 namespace py = pybind11;
 
-/// Groups with the same owner, key, address and settings get the same endpoint, and so share the NIC and their bursts.
-std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& owner, const std::string& key,
+/// Groups with the same key, owner, address and settings get the same endpoint, and so share the NIC and their bursts.
+std::shared_ptr<GroupEndpoint> share_endpoint(const std::string& key, const std::string& owner,
                                               const std::string& listen, const std::string& interfaces,
                                               const Texts& texts, int local_processes) {
   using Kind = std::tuple<pid_t, std::string, std::string, std::string, std::string, Texts>;
