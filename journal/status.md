@@ -135,3 +135,21 @@ With all three cured, five scenarios with room promise −0.5% to 1.8%, and an o
 
 Under the new law the recordings lost up to 7% of their packets to full queues, and at most 0.1% passed for stray loss, so `TaketurnsLossyPath` holds. No straggler was invented.
 A NIC was called slow in 8 reports, in jobs that met others unseen, and in none once those were seen. The rules for hangs and failures read nothing that the law sets, so none could go.
+
+## Wide jobs and ranges
+
+**Problem.** The mean over a ring's ranks hid most of its delay. In a ring of 12, the two ranks at the shared link were busy for 171 ms alone and 280 ms beside a rival, and the other ten for 64 and 85. The sums took 176 and 298.
+
+The choices were made on 19 recordings of real jobs, against their own clocks.
+
+| Question | Choice | What else was tried |
+| --- | --- | --- |
+| How long is a burst? | As long as the busiest ranks send. | The time in calls was not built. It includes waits for stragglers, and its lone value cannot be derived from a rate. |
+| What would a job that is never alone get? | Its rate plus its rivals', weighted by how many slow flows each has. | One for one gave 8.0 MB/s for a true 5.7 where a ring crossed the link twice each way, and the weights 5.8. The job's lone moments gave 6.9 for a true 10.9. |
+| What does computing hide? | The delay that it outlasts, by the job's own word. | In proportion, 34% for a true 50%. By the law's flag, which ends early, 21% for a true 5%. |
+| What if the files allow more than one answer? | A range, once they are over 6 points apart. | A figure was 10 points too high for ranks with 15% jitter, and 11 for a job that overlapped its calls without saying so. |
+
+On layouts that were not used for that, a ring of ten was within 3 points in all 7 reports. Exchanges, a parameter server, a pipeline and sharded steps mostly got ranges 13 to 41 points wide. Of those 28 reports, one missed the truth by 4 points and one by 5.
+
+To look for false meetings, six recordings were put into one folder, 250 times. Jobs with similar periods were joined in 33 folders. Comparing all their samples, and asking that the likeness lasts and shows in the queues' steps, leaves 6.
+It also finds 1,245 true pairs, for 1,115.

@@ -84,3 +84,27 @@ The trials took 161 and 165 s, found 167 and 182 Mbit/s, and every sum was right
 | BBR | 1.44, 1.36, 1.40 | 1 of 310 | 110 | 35% |
 
 The new law took turns, and lost by its lone burst. With so much time stolen, that proves little, and only a note said so. The verdict now names a host that loses over 20%.
+
+## A verdict that needs evidence
+
+**Problem.** "The worst round beats the other's best" is met by chance in 1 trial of 3 with two rounds, and 1 of 10 with three. The target is 1 of 20.
+
+| Option | Outcome |
+| --- | --- |
+| A t-test on the rounds | Not built. CUBIC's rounds vary by 0.08, so three would miss a true gain of 20% about half the time. Paired by round, it takes a steady drift for a win. |
+| Always four rounds | Chance gives 1 in 35 whatever the noise, but a long path has no time for them. |
+| **Four where they fit, and a lead of one spread with three rounds, or four with two** | Below |
+| Playing a spoiled round again | Not built, since the trial would outlast what it announces. |
+| Comparing each lone burst with the probe | Not built. A bucket's credit or slow start after idle would spoil every round. |
+
+False winners in 1,000 modelled trials of one transport against itself:
+
+| Rounds | Luck | Drift | Slow spells | Pauses | Waves | All together |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 17 | 0 | 7 | 5 | 31 | 0 |
+| 3 | 10 | 0 | 1 | 0 | 21 | 1 |
+| 4 | 23 | 0 | 2 | 0 | 35 | 2 |
+
+On real sockets, a build whose first contender was CUBIC too named a winner in 2 of 100 trials. They had two to four rounds, with drifts, spells and pauses, on a very busy machine.
+
+More connections are not always an advantage, which was a wrong guess. On one link of 40 Mbit/s, three jobs on BBR had 1.05 to 1.17 with one connection, and 1.52 to 1.75 with 16. So a count that wins alone must also win among the jobs.

@@ -14,12 +14,12 @@ All the time for which a collective is unfinished counts as waiting, and the res
 
 ## Fix
 
-Each process counts the collectives that ended before the application had waited for them. If those are over three quarters of a job's, neither `status` nor the alert names a straggler. A real one makes the others wait.
+Each process counts the collectives that the application waited for in under half of their time. If those are over three quarters of a job's, neither `status` nor the alert names a straggler.
 DDP waits through futures, where the library sees no wait, so a job that says when it computes is judged as before. Counting callbacks as waits failed, since the Python binding attaches one to every call.
 
 ## Cost
 
-A straggler goes unnamed in a job that only polls or uses callbacks, and gives no hints. There is one more series.
+A straggler goes unnamed in a job that gives no hints, and that overlaps, polls or uses callbacks for nearly all its calls. There is one more series.
 
 ## Test
 

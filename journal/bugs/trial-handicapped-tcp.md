@@ -15,7 +15,7 @@ TCP also lacked the DSCP of Taketurns' data. A second tester found that stated s
 
 ## Fix
 
-TCP is tied to the NIC wherever Taketurns' packets name it, and gets its DSCP. Both contenders use one NIC of a list. The counts 1, 4 and 16 are each tried on up to three sets of new connections, and the fewest within 5% of the best mean are kept.
+TCP is tied to the NIC wherever Taketurns' packets name it, and gets its DSCP. Both contenders use one NIC of a list. The counts 1, 4 and 16 are each tried on up to three sets of new connections, and one is kept if it is within 5% of the best mean, or else the most that are. If that is more than one, the jobs also play once on each, since many connections can be a handicap too.
 Sites are ignored, and a host may take part only once. Spreading TCP over the NICs was not built, since equal parts would handicap it on unequal NICs.
 
 ## Cost

@@ -56,7 +56,7 @@ Completion CallMeter::collective(const Plan& plan, Completion completion) {
                        finish = std::move(completion.finish)](const std::optional<Error>& error, int source) {
     end_call();
     if (!error && group_.finished++ > 0) meter_->on_collective();
-    if (!error && attention && attention().waited_at_all == Duration()) meter_->on_unawaited_collective();
+    if (!error && attention && 2 * attention().waited_at_all < core_.now() - began) meter_->on_unawaited_collective();
     if (!error && size > kMaxHeartbeat) meter_->on_step(began, size);
     if (is_failure(error) && group_.failed_collective == 0) group_.failed_collective = group_.finished + 1;
     note(error, began);

@@ -122,8 +122,8 @@ struct EndpointActivity {
   Bytes received;
   uint64_t bursts = 0;
   uint64_t collectives = 0;
-  /// Those that ended before the application had waited for them. A job that says when it computes has none, since DDP
-  /// waits where the library cannot see it.
+  /// Those that the application waited for in under half of their time. A job that says when it computes has none,
+  /// since DDP waits where the library cannot see it.
   uint64_t unawaited = 0;
   uint64_t packets_rejected = 0;
   Duration time_lost{};

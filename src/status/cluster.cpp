@@ -282,6 +282,17 @@ std::vector<Job> jobs_of_one_user(std::vector<Rank> all, Duration now) {
 
 }  // namespace
 
+double Job::unawaited_part() const {
+  double all = 0, unawaited = 0;
+  for (const Rank& rank : ranks) {
+    for (const EndpointActivity& endpoint : rank.snapshot->endpoints) {
+      all += static_cast<double>(endpoint.collectives);
+      unawaited += static_cast<double>(endpoint.unawaited);
+    }
+  }
+  return unawaited / std::max(all, 1.0);
+}
+
 std::string printable(std::string_view text) {
   const std::string quoted = fmt::format("{:?}", text);
   std::string plain;

@@ -77,6 +77,8 @@ struct Job {
   bool has_both_backends() const {
     return std::ranges::any_of(ranks, [](const Rank& rank) { return rank.snapshot->is_merged; });
   }
+  /// The part of its collectives that are as in EndpointActivity::unawaited.
+  double unawaited_part() const;
   uint32_t user() const { return ranks.front().snapshot->user; }
   double written() const { return std::ranges::max_element(ranks, {}, &Rank::written)->written; }
 

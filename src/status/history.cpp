@@ -15,6 +15,8 @@ constexpr double kMaxAge = 60;
 constexpr double kPartOfLongest = 0.85;
 constexpr double kPartOfMost = 0.25;
 constexpr double kTimeOfPace = 8;
+// A job that waits for each call at once still misses a few short ones.
+constexpr double kUnawaitedOfOverlap = 0.3;
 
 Sent plus(const Sent& sum, const Sent& more, double times) {
   return {sum.busy + times * more.busy, sum.overlapped + times * more.overlapped, sum.bytes + times * more.bytes,
@@ -94,6 +96,7 @@ History::History(const Job& job) {
   all = Sending(ranks, senders);
   if (!all.end()) return;  // Its files claim bytes that took no time.
   find_pace(job, top_rate, *all.end() - std::max(kTimeOfPace, 3 * period_of(pauses)));
+  overlaps_unseen = job.unawaited_part() > kUnawaitedOfOverlap;
   calls_in_a_burst = calls_in_a_burst_of(busiest);
 
   const double end = std::min(known_until, busiest.sending.back().end);

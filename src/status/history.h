@@ -46,6 +46,7 @@ struct History {
   double runner_up = 0;              ///< The busy time of the busiest other rank, as a part of theirs.
   double senders = 0;                ///< How many ranks, if all sent as much as those.
   double calls_in_a_burst = 1;
+  bool overlaps_unseen = false;  ///< It computes during its calls, and does not say when.
 
   /// Each two of these enclose one burst, or one second if the job shows no pauses. Empty if it has not sent lately.
   std::vector<double> cuts;

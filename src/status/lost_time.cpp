@@ -87,6 +87,7 @@ Range delay_of(const Sent& burst, const History& job, const Range& rate, double 
   if (job.senders > 1) longest += kWaitInJitters * job.jitter;
   // Alone, a rank that now waits for the slowest might be the slowest itself.
   if (job.is_periodic) longest = std::max(longest, job.runner_up * burst.busy);
+  if (job.overlaps_unseen) return {0, burst.busy - shortest};
   if (burst.overlapped <= 0) return {burst.busy - longest, burst.busy - shortest};
   // The last call comes when the computing ends, so even a lone job waits for that one.
   const double exposed = burst.busy - burst.overlapped;

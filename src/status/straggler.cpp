@@ -19,6 +19,8 @@ constexpr size_t kMinSamples = 5;
 constexpr int kSlices = 12;
 // A rank that has only just slowed down shows in the shorter of these windows.
 constexpr double kWindows[] = {120, 20};
+// The same as in monitoring/alerts.yml.
+constexpr double kMostUnawaited = 0.75;
 // A rank is compared with at most this many others, spread over the job.
 constexpr size_t kMaxOthers = 16;
 
@@ -196,26 +198,14 @@ std::vector<Finding> stragglers_by(const Job& job, std::vector<Lateness> (*measu
   return {};
 }
 
-/// If they overlap the next step, a rank that is out of step with the others holds none of them up.
-bool awaits_its_collectives(const Job& job) {
-  constexpr double kMostUnawaited = 0.75;
-  double all = 0, unawaited = 0;
-  for (const Rank& rank : job.ranks) {
-    for (const EndpointActivity& endpoint : rank.snapshot->endpoints) {
-      all += static_cast<double>(endpoint.collectives);
-      unawaited += static_cast<double>(endpoint.unawaited);
-    }
-  }
-  return unawaited <= kMostUnawaited * all;
-}
-
 }  // namespace
 
 std::vector<Finding> find_stragglers(const Job& job) {
   if (std::ranges::all_of(job.ranks, [](const Rank& rank) { return rank.waiting.empty(); }))
     return stragglers_by(job, lateness_in_flows);
   std::vector<Finding> found;
-  if (awaits_its_collectives(job)) found = stragglers_by(job, lateness_in_groups);
+  // If the collectives overlap the next step, a rank that is out of step with the others holds none of them up.
+  if (job.unawaited_part() <= kMostUnawaited) found = stragglers_by(job, lateness_in_groups);
   return found.empty() && job.has_both_backends() ? stragglers_by(job, lateness_in_flows) : found;
 }
 

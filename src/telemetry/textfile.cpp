@@ -150,7 +150,7 @@ std::string to_textfile(const Snapshot& snapshot) {
   add("rank_bursts_total", sum.bursts, "Bursts completed.");
   add("rank_lost_seconds_total", sum.time_lost, "Time that bursts took beyond their time at the best rate.");
   add("rank_collectives_total", sum.collectives, "Collectives completed.");
-  add("rank_unawaited_collectives_total", sum.unawaited, "Those that the application did not have to wait for.");
+  add("rank_unawaited_collectives_total", sum.unawaited, "Those that the application mostly did not wait for.");
   add("rank_waiting_seconds_total", sum.waited, "Time in the operations of groups. A straggler has the least.");
   add("rank_current_wait_seconds", now.current_wait, "Age of the operation that it waits for now.");
   add("rank_inactive_seconds", time_without_work(snapshot), "Time since a call succeeded or data was delivered.");

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "status/cluster.h"
+#include "trial/figures.h"
 
 namespace taketurns::trial {
 namespace {
@@ -25,11 +25,7 @@ std::optional<std::string> pause_in(const Round& round, const Record& record) {
   return std::nullopt;
 }
 
-double usual_lone_burst(const Round& round) {
-  std::vector<double> times;
-  for (const Burst& burst : round.alone.jobs.front()) times.push_back(burst.time);
-  return status::median(times);
-}
+double usual_lone_burst(const Round& round) { return usual_burst(round.alone); }
 
 // A lone run has connections of its own. So leaving a round out for it hides no bad luck of the shared run's.
 std::optional<std::string> slow_spell_in(const Round& round, const std::vector<Round>& all, const Record& record) {

@@ -97,6 +97,14 @@ double mean_burst(const Run& run) {
   return mean_over_jobs(run, [](const std::vector<Burst>& job, size_t index) { return job[index].time; });
 }
 
+double usual_burst(const Run& run) {
+  std::vector<double> times;
+  for (const std::vector<Burst>& job : run.jobs) {
+    for (const size_t index : steady_bursts(job, run)) times.push_back(job[index].time);
+  }
+  return status::median(times);
+}
+
 double sending_time(const Run& run) {
   std::vector<Burst> all;
   for (const std::vector<Burst>& job : run.jobs) all.insert(all.end(), job.begin(), job.end());

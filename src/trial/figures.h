@@ -32,6 +32,8 @@ Scores score(const Record& record);
 
 /// Over the same bursts as a slowdown.
 double mean_burst(const Run& run);
+/// Their median, which a pause does not sway.
+double usual_burst(const Run& run);
 /// For how long any job was in a burst, on the first host.
 double sending_time(const Run& run);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "trial/figures.h"
 #include "trial/stage.h"
 
 namespace taketurns::trial {
@@ -16,6 +17,8 @@ constexpr double kGain = 1.2;
 constexpr int kGrowthOfConnections = 4;
 /// Fewer connections do as well as more if they have this part of the rate.
 constexpr double kNearlyAsFast = 0.95;
+/// One connection with under this part of several ones' rate gets no second chance.
+constexpr double kHopelessPart = 0.4;
 /// Switches hash new connections onto other paths, so each count is tried several times, unless that takes long.
 constexpr int kMaxDraws = 3;
 constexpr int kSumsOfADraw = 4;
@@ -42,8 +45,8 @@ Rate rate_of(Stage stage, const Path& path, Bytes& size) {
   return last[1];
 }
 
-/// Gives the contender the fewest connections that come near the best mean rate. No count is skipped, since four
-/// connections often gain nothing where sixteen do.
+/// Gives the contender one connection if that comes near the best mean rate, and otherwise the most that do, which
+/// depend least on the hash. No count is skipped, since four often gain nothing where sixteen do.
 void choose_connections(Team& team, TcpLinks& tcp, const Path& path, Contender& contender) {
   std::vector<Contender> choices{contender};
   for (Contender wider = contender; (wider.connections *= kGrowthOfConnections) <= kMaxConnections;) {
@@ -57,7 +60,9 @@ void choose_connections(Team& team, TcpLinks& tcp, const Path& path, Contender& 
       each.rate = each.rate + rate_of(Stage(team, tcp, each, 1), path, size) * (1.0 / draws);
   }
   const Rate enough = std::ranges::max(choices, {}, &Contender::rate).rate * kNearlyAsFast;
-  contender = *std::ranges::find_if(choices, [&](const Contender& each) { return each.rate >= enough; });
+  const auto will_do = [&](const Contender& each) { return each.rate >= enough; };
+  contender = will_do(choices.front()) ? choices.front() : *std::find_if(choices.rbegin(), choices.rend(), will_do);
+  if (contender.connections > 1) contender.single_rate = choices.front().rate;
 }
 
 }  // namespace
@@ -79,6 +84,18 @@ void measure_rates(Team& team, TcpLinks& tcp, const Path& path, std::vector<Cont
       choose_connections(team, tcp, path, contender);
     }
   }
+}
+
+void reconsider_connections(Team& team, TcpLinks& tcp, const Plan& plan, Contender& contender) {
+  if (plan.jobs == 1 || contender.single_rate < contender.rate * kHopelessPart) return;
+  Contender single = contender;
+  single.connections = 1;
+  single.rate = contender.single_rate;
+  const auto burst_on = [&](const Contender& each) {
+    return usual_burst(Stage(team, tcp, each, plan.jobs).play({plan.size, plan.compute, plan.shared_length}));
+  };
+  const double of_several = burst_on(contender);
+  if (burst_on(single) < kNearlyAsFast * of_several) contender = single;
 }
 
 }  // namespace taketurns::trial

@@ -14,7 +14,8 @@ struct Contender {
   std::optional<Policy> policy;  ///< TCP has none.
   std::string congestion;        ///< TCP's. It is empty for each host's default.
   int connections = 1;
-  Rate rate;  ///< At which each host sent a lone job's payload, while the path was measured.
+  Rate rate;         ///< At which each host sent a lone job's payload, while the path was measured.
+  Rate single_rate;  ///< The same over one connection, if more were chosen.
 };
 
 /// One all-reduce.

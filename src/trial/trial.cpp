@@ -69,6 +69,7 @@ Record play_with(Team& team, TcpLinks& tcp) {
   measure_rates(team, tcp, path, record.contenders);
   record.round_trip = path.round_trip;
   record.plan = make_plan(options.terms, path, record.contenders);
+  for (Contender& contender : record.contenders) reconsider_connections(team, tcp, record.plan, contender);
   options.on_progress(fmt::format("Playing {} jobs that sum {} and compute for {}, for about {:.0f} s.",
                                   record.plan.jobs, to_string(record.plan.size), to_string(record.plan.compute),
                                   to_seconds(options.terms.duration)));

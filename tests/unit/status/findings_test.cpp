@@ -300,7 +300,7 @@ rank_idle_seconds Time since it last had any.
 rank_bursts_total Bursts completed.
 rank_lost_seconds_total Time that bursts took beyond their time at the best rate.
 rank_collectives_total Collectives completed.
-rank_unawaited_collectives_total Those that the application did not have to wait for.
+rank_unawaited_collectives_total Those that the application mostly did not wait for.
 rank_waiting_seconds_total Time in the operations of groups. A straggler has the least.
 rank_current_wait_seconds Age of the operation that it waits for now.
 rank_inactive_seconds Time since a call succeeded or data was delivered.

@@ -246,6 +246,12 @@ TEST(Traffic, ItsLossIsARangeIfAnotherRankMaySetThePaceAlone) {
   EXPECT_THAT(to_text(report, {}), testing::ContainsRegex("loses 1[23]% to 4[23]% of its time"));
 }
 
+TEST(Traffic, ItsLossIsOnlyBoundedIfItOverlapsItsCallsAndDoesNotSayWhen) {
+  std::vector<Snapshot> files = ring_and_rival(2, 1);
+  for (const int rank : {0, 1}) files[rank].endpoints[0].unawaited = 750;
+  EXPECT_THAT(to_text(read(files), {}), testing::ContainsRegex("loses 0% to 4[23]% of its time"));
+}
+
 /// A job sends 200 KB in 40 ms of every 250. A transfer, whose spans last 100 ms, takes the rest of 10 MB/s.
 std::vector<Snapshot> job_and_transfer(bool shares_the_link) {
   std::vector<Snapshot> files = ModelledJob{.name = "a", .size = 4, .history = 0s}.files();
