@@ -100,8 +100,7 @@ void Meter::on_flow(Flow& flow, const FlowReading& reading) {
   flow.busy_streams += reading.change;
   flow.has_paused |= flow.busy_streams == 0;
   total_ += counts;
-  tells_of_computing_ = reading.is_computing.has_value();
-  sending_.update(now, reading.change, reading.delivered, reading.queue, reading.is_computing.value_or(false));
+  sending_.update(now, reading.change, reading.delivered, reading.queue, reading.is_overlapped);
 }
 
 void Meter::report(Flow& flow, const Address& address, PeerActivity peer) {
@@ -200,7 +199,7 @@ EndpointActivity Meter::sample() {
                        .sampled = now,
                        .total = total_,
                        .collectives = collectives_,
-                       .unawaited = unawaited_,
+                       .unawaited = tells_of_computing_ ? 0 : unawaited_,
                        .failure = failure_,
                        .failed = failed_,
                        .has_failed_call = has_failed_call_,

@@ -3,7 +3,6 @@
 #include <functional>
 #include <list>
 #include <map>
-#include <optional>
 
 #include "base/ring.h"
 #include "platform/activity.h"
@@ -59,8 +58,8 @@ class Meter {
     Bytes delivered;
     Bytes retransmitted;  ///< Since the flow began.
     Duration queue{};
-    std::optional<bool> is_computing;  ///< If the job says so.
-    Duration queue_back{};             ///< On the way of the acks.
+    bool is_overlapped = false;
+    Duration queue_back{};  ///< On the way of the acks.
     bool is_contested = false;
   };
 
@@ -85,7 +84,8 @@ class Meter {
   SegmentLog& waiting() { return waiting_; }
   void on_collective() { ++collectives_; }
   /// See EndpointActivity::unawaited.
-  void on_unawaited_collective() { unawaited_ += tells_of_computing_ ? 0 : 1; }
+  void on_unawaited_collective() { ++unawaited_; }
+  void on_word_of_computing() { tells_of_computing_ = true; }
   /// A collective has succeeded that is too large for a heartbeat.
   void on_step(Time began, Bytes size) { last_step_ = {began, size}; }
   /// Whether the last of those began after that time, and was larger than that.

@@ -11,7 +11,7 @@ void OutboundFlow::measure(int change, Bytes delivered) {
                                      .delivered = delivered,
                                      .retransmitted = totals_.retransmitted,
                                      .queue = path.queueing,
-                                     .is_computing = context_.bursts.computing(),
+                                     .is_overlapped = context_.bursts.computing().value_or(false),
                                      .queue_back = std::max(path.both_ways - path.queueing, Duration()),
                                      .is_contested = udp_ && udp_->control().status().guard == "competing"});
 }
@@ -30,6 +30,7 @@ void OutboundFlow::report_to_meter(bool reads_streams) {
       activity.clock_offset =
           ((*one_way - control.path().min_round_trip() / 2) % kClockPeriod + kClockPeriod) % kClockPeriod;
   }
+  if (context_.bursts.computing().has_value()) context_.meter->on_word_of_computing();
   if (reads_streams) {
     outboxes_.for_each([&](const Outbox& outbox) {
       activity.has_unread |= outbox.state() != StreamState::failed && outbox.handed_over() < outbox.queued().messages;
