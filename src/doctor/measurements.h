@@ -125,7 +125,7 @@ struct Marks {
 /// The share of lost packets from which a path needs a change.
 inline constexpr double kHeavyLoss = 0.002;
 
-/// Equal numbers of several kinds of packet, and how many of each went unanswered. The full ones have the data's DSCP.
+/// Equal numbers of several kinds of packet, and how many of each did not arrive. The full ones have the data's DSCP.
 struct PacketKinds {
   int sent = 0;
   int plain_lost = 0;

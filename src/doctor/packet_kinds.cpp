@@ -27,6 +27,12 @@ struct Sent {
   Time time;
 };
 
+struct Kind {
+  SendOptions options;
+  int* losses = nullptr;
+  PortIndex counter = 0;  // The peer counts Probes by the port that they name, so each kind names one of its own.
+};
+
 struct Numbers {
   PacketNumber first = std::numeric_limits<PacketNumber>::max();
   PacketNumber last = 0;
@@ -71,10 +77,12 @@ Duration sample(Conversation& conversation, const std::vector<WorkingPort>& port
   Window window(pace.max_rounds);
   PacketKinds kinds;
   Marks marks, data_marks;
-  std::vector<std::pair<SendOptions, int*>> round{{{}, &kinds.plain_lost},
-                                                  {{.size = full_size, .dscp = dscp}, &kinds.full_lost}};
+  std::vector<Kind> round{{{}, &kinds.plain_lost}, {{.size = full_size, .dscp = dscp}, &kinds.full_lost}};
   if (ack_dscp != 0) round.push_back({{.dscp = ack_dscp}, &kinds.marked_lost});
   if (dscp != 0) round.push_back({{.dscp = dscp}, &kinds.data_lost});
+  for (size_t kind = 0; kind < round.size(); ++kind)
+    round[kind].counter = static_cast<PortIndex>(kListeningPort + 1 + kind);
+  const ProbeCounts before = conversation.ask(ProbeCounts{});
 
   std::map<PacketNumber, Sent> unanswered;
   Duration slowest = direction.round_trip;  // On a slow link a full packet takes far longer than a small one.
@@ -102,9 +110,9 @@ Duration sample(Conversation& conversation, const std::vector<WorkingPort>& port
   for (; kinds.sent < kMaxRounds && (kinds.sent < std::ssize(ports) || now() < began + pace.length); ++kinds.sent) {
     const Time next_round = now() + pace.interval;
     Numbers& numbers = on_their_way.emplace_back();
-    for (auto [options, count] : round) {
+    for (auto [options, count, counter] : round) {
       options.port = ports[kinds.sent % ports.size()].index;
-      const PacketNumber number = conversation.link().send(Probe{options.port}, options);
+      const PacketNumber number = conversation.link().send(Probe{counter}, options);
       unanswered[number] = {count, conversation.link().last_sent()};
       numbers = {std::min(numbers.first, number), number};
     }
@@ -117,6 +125,12 @@ Duration sample(Conversation& conversation, const std::vector<WorkingPort>& port
   const Duration interval = (now() - began) / kinds.sent;
   await_answers({0, std::numeric_limits<PacketNumber>::max()}, kFinalAnswerTimeout);
   for (const auto& [number, sent] : unanswered) ++*sent.losses;
+  // An answer that was lost or late says nothing of this direction.
+  const ProbeCounts after = conversation.ask(ProbeCounts{});
+  for (const Kind& kind : round) {
+    const auto arrived = static_cast<int>(after.counts[kind.counter] - before.counts[kind.counter]);
+    *kind.losses = std::clamp(kinds.sent - arrived, 0, *kind.losses);
+  }
 
   if (kinds.sent - kinds.plain_lost < kMinRounds) return interval;
   direction.kinds = kinds;

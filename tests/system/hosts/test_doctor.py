@@ -273,6 +273,7 @@ def test_loss_is_not_taken_for_a_black_hole_or_dead_ports(world, one_in):
     report = examine(a, b)
     assert [report.verdict(topic) for topic in ["loss", "ports", "MTU", "DSCP"]] == ["change", "ok", "ok", "ok"]
     assert report.verdict("loss", BACK) == "ok"
+    assert [report.back["kinds"][f"{kind}_lost"] for kind in ("plain", "full", "marked")] == [0, 0, 0]
 
 
 @pytest.mark.parametrize(
