@@ -14,7 +14,7 @@ An attempt was an empty file. An elder asked whether the next number existed, an
 
 ## Fix
 
-An opening writes its incarnation into its file and overwrites the earlier files, which their holders read past the cache. Only that file admits a peer, so no number is compared any more. A tester showed that a successor of release 0.6 then ended nobody, so a look also lists the folder for its empty file.
+An opening writes its incarnation into its file and overwrites the earlier files, which their holders read past the cache. Only that file admits a peer, so no number is compared any more. A tester showed that a successor of release 0.6 then ended nobody, so a look also lists the folder, and any later file ends an attempt unless its opening was given up. That also stops an elder that wakes while its successor is still opening, which the independent check of attempts met.
 
 ## Test
 

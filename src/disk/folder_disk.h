@@ -29,7 +29,7 @@ class FolderDisk final : public Disk {
   uint64_t lock() const override { return lock_; }
   uint64_t folder() const override { return folder_; }
   Duration uptime() const override;
-  SharedFolders& shared_folders() override { return shared_; }
+  SharedFolderThreads& shared_folders() override { return shared_; }
   /// Calls the reports of the writes that have ended.
   void report_finished();
 

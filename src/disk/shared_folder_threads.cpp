@@ -113,6 +113,13 @@ void SharedFolderThreads::report_finished() {
   }
 }
 
+bool SharedFolderThreads::is_awaited() const {
+  Queue& queue = *queue_;
+  const std::lock_guard lock(queue.mutex);
+  return !queue.waiting_with(Urgency::urgent).empty() || queue.running.size() > queue.routine_running ||
+         queue.has_finished;
+}
+
 void SharedFolderThreads::close() {
   Queue& queue = *queue_;
   std::unique_lock lock(queue.mutex);

@@ -17,6 +17,8 @@ class SharedFolderThreads final : public SharedFolders {
 
   void run(Urgency urgency, Work work, Report report) override;
   void report_finished();
+  /// Whether urgent work has yet to be reported.
+  bool is_awaited() const;
   /// Waits a moment for the work that is left, and abandons the rest.
   void close();
 

@@ -8,11 +8,13 @@
 namespace taketurns {
 namespace {
 
-// A file has two lines of this size, so that a size which another host has cached cuts none short. The second is the
-// count that a successor has heeded.
+// A file has three lines of one size, so that a size which another host has cached cuts none short. They hold its
+// standing, the count that it has left, and the count that a successor has heeded. No write touches another line.
 constexpr size_t kLineSize = 32;
 constexpr std::string_view kHeld = "held by ";
-constexpr std::string_view kEnded = "ended at ";
+constexpr std::string_view kEnded = "ended ";
+constexpr std::string_view kGivenUp = "given up ";
+constexpr std::string_view kLeft = "left ";
 constexpr std::string_view kHeeded = "heeded ";
 // So many successors in a row can fail, or be replaced, while an elder still acts.
 constexpr size_t kEndedAttemptsToWatch = 8;
@@ -54,7 +56,8 @@ AttemptFiles::Taken AttemptFiles::take(uint64_t token, const std::atomic<bool>& 
   for (uint64_t number = 0; !is_cancelled; ++number) {
     if (!known.empty()) number = std::max(number, uint64_t{known.back()} + 1);
     if (number > UINT32_MAX) throw Error(ErrorCode::storage, fmt::format("{} has no attempt left", folder_));
-    if (!files_.create(file_of(number), line(kHeld, token) + line(kHeeded, 0))) continue;
+    if (!files_.create(file_of(number), line(kHeld, token) + line(kLeft, 0) + line(kHeeded, 0))) continue;
+    if (is_cancelled) return files_.overwrite(file_of(number), 0, line(kGivenUp, 0)), Taken{};
     known = numbers();
     if (!known.empty() && known.back() > number) continue;
     std::erase(known, number);
@@ -78,28 +81,31 @@ Standing AttemptFiles::standing_of(const Attempt& attempt) {
   const std::optional<std::string> text = files_.read(file_of(attempt.number));
   if (!text) return Standing::absent;
   if (!text->empty() && !text->starts_with(line(kHeld, attempt.token))) return Standing::replaced;
-  // A process of release 0.6 only adds an empty file. One that is not empty may be of an opening that was given up.
+  // A successor may have yet to end it, and one of release 0.6 only adds an empty file.
   const auto ends_it = [&](uint32_t number) {
-    return number > attempt.number && (text->empty() || files_.read(file_of(number)) == "");
+    const std::optional<std::string> later = number > attempt.number ? files_.read(file_of(number)) : std::nullopt;
+    return later && !later->starts_with(kGivenUp);
   };
   return std::ranges::any_of(numbers(), ends_it) ? Standing::replaced : Standing::latest;
 }
 
-// After the folder has been emptied, the number may be another process's.
-void AttemptFiles::leave_count(uint32_t number, const ActedOn& count) {
-  const std::string text = files_.read(file_of(number)).value_or("");
-  if (text.starts_with(kEnded) && count_in(text, 0, kEnded) < count)
-    files_.overwrite(file_of(number), 0, line(kEnded, count));
+void AttemptFiles::leave_count(const Attempt& attempt, const ActedOn& count) {
+  const std::string text = files_.read(file_of(attempt.number)).value_or("");
+  // After the folder has been emptied, the number may be another process's.
+  const bool is_own = text.starts_with(kEnded) || text.starts_with(line(kHeld, attempt.token));
+  if (is_own && count_in(text, kLineSize, kLeft) < count && standing_of(attempt) == Standing::replaced)
+    files_.overwrite(file_of(attempt.number), kLineSize, line(kLeft, count));
 }
 
 std::optional<ActedOn> AttemptFiles::new_count_of(uint32_t number, uint64_t messages) {
   const std::string text = files_.read(file_of(number)).value_or("");
-  const ActedOn count = count_in(text, 0, kEnded);
-  return count.messages > messages && count > count_in(text, kLineSize, kHeeded) ? std::optional(count) : std::nullopt;
+  const ActedOn count = count_in(text, kLineSize, kLeft);
+  return count.messages > messages && count > count_in(text, 2 * kLineSize, kHeeded) ? std::optional(count)
+                                                                                     : std::nullopt;
 }
 
 void AttemptFiles::heed_count(uint32_t number, const ActedOn& count) {
-  files_.overwrite(file_of(number), kLineSize, line(kHeeded, count));
+  files_.overwrite(file_of(number), 2 * kLineSize, line(kHeeded, count));
 }
 
 }  // namespace taketurns

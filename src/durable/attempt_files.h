@@ -39,8 +39,8 @@ class AttemptFiles {
   /// Takes a number that no other process gets, and ends all earlier attempts. Once `is_cancelled`, it ends no more.
   Taken take(uint64_t token, const std::atomic<bool>& is_cancelled);
   Standing standing_of(const Attempt& attempt);
-  /// A receiver that finds itself replaced says how far it may have acted, for its successors to read.
-  void leave_count(uint32_t number, const ActedOn& count);
+  /// A receiver, if it has been replaced, says how far it may have acted, for its successors to read.
+  void leave_count(const Attempt& attempt, const ActedOn& count);
   /// Returns that attempt's count if it goes beyond `messages`, and no successor has failed for it yet.
   std::optional<ActedOn> new_count_of(uint32_t number, uint64_t messages);
   /// A successor is about to fail for this count, so the next will have read its cursor later.

@@ -15,6 +15,7 @@ using Urgency = SharedFolders::Urgency;
 
 // A watch that comes every 0.8 s then looks each time.
 constexpr Duration kRoutineInterval = std::chrono::milliseconds(750);
+constexpr int kMaxLooksAcrossFreezes = 3;
 
 // Streams of one name to different workers count their attempts apart.
 std::string folder_of_end(std::string_view stream, std::string_view role, const StreamOptions& options) {
@@ -191,8 +192,9 @@ void FolderLease::begin_look(Urgency urgency) {
   look->frozen = frozen();
   auto then = [this, look, is_urgent, waiters = is_urgent ? std::exchange(waiters_, {}) : decltype(waiters_)()] {
     if (!take_bad_news(*look)) return;
-    // A loop that is polled rarely is frozen during each look, so one that began after any new freeze will do.
-    if (look->frozen != frozen_at_look_) frozen_at_look_ = frozen();
+    // A loop that is polled rarely may be frozen during every look, and must get on all the same.
+    looks_across_freezes_ = look->frozen == frozen() ? 0 : looks_across_freezes_ + 1;
+    if (looks_across_freezes_ == 0 || looks_across_freezes_ > kMaxLooksAcrossFreezes) frozen_at_look_ = frozen();
     const bool is_spent = disk_.uptime() - look->uptime >= kLease && look->frozen == frozen();
     too_slow_since_ = is_spent ? too_slow_since_.value_or(look->began) : std::optional<Time>();
     taken_as_latest_ = std::max(taken_as_latest_, look->taken);
@@ -247,8 +249,8 @@ void FolderLease::leave() {
 }
 
 void FolderLease::leave_count(const ActedOn& count, std::function<void()> then) {
-  const auto write = [folder = own_folder_, number = own_.number, count](SharedFiles& files) {
-    AttemptFiles(files, folder).leave_count(number, count);
+  const auto write = [folder = own_folder_, own = own_, count](SharedFiles& files) {
+    AttemptFiles(files, folder).leave_count(own, count);
   };
   run(Urgency::urgent, write, std::move(then));
 }

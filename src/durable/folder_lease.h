@@ -115,6 +115,7 @@ class FolderLease {
   bool wants_look_ = false;
   Duration renewed_at_ = -kLease;  // By Disk::uptime(), when the last urgent look read this end's file.
   Duration frozen_at_look_{};
+  int looks_across_freezes_ = 0;  // In a row.
   // These four are measured by Clock::awake(). The first two are set while such a job is under way.
   std::optional<Time> urgent_since_;
   std::optional<Time> routine_since_;

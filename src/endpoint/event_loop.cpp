@@ -103,8 +103,11 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
     if (!disk()) return false;
     const Time now = std::chrono::steady_clock::now();
     if (now - last_pass_ >= kLease * 5 / 6) awaits_echo_until_ = now + kRoundTrip;
+    if (now - last_pass_ >= kMaxUnserved) awaits_look_until_ = now + kRoundTrip;
     return now < awaits_echo_until_;
   }
+  /// Call it after that pass. A look at a shared folder counts only if the loop was not away meanwhile.
+  bool awaits_look() { return last_pass_ < awaits_look_until_ && disk()->shared_folders().is_awaited(); }
 
   bool is_watched = false;  // The caller has asked for descriptor().
   std::atomic<bool> stopping = false;
@@ -137,6 +140,7 @@ class EventLoop::Implementation : private HeldEvents, public Reactor {
   ApplicationTransport& application_;
   Time last_pass_ = std::chrono::steady_clock::now();
   Time awaits_echo_until_;
+  Time awaits_look_until_;
   bool is_within_pass_ = false;
   bool is_within_call_ = false;
 };
@@ -193,7 +197,7 @@ bool EventLoop::poll() {
     const bool awaits_echo = loop.awaits_echo();
     loop.make_pass();
     if (loop.is_watched) loop.schedule();
-    return loop.busy() || awaits_echo;
+    return loop.busy() || awaits_echo || loop.awaits_look();
   });
 }
 

@@ -98,9 +98,7 @@ void Inbox::ask_to_hand_over() {
   watch_wait();
 }
 
-void Inbox::on_looked() {
-  if (has_message()) notify();
-}
+void Inbox::on_looked() { has_message() ? notify() : ask_to_hand_over(); }
 
 void Inbox::on_peer_replaced() {
   drop_unreceived();

@@ -90,6 +90,37 @@ TEST_F(AttemptsFolder, EndsAnIdleSenderWithinTwoSeconds) {
   EXPECT_LT(bed.run_until([&] { return failure_of(*sender) == ErrorCode::fenced; }), 2s);
 }
 
+TEST_F(AttemptsFolder, GivesAWokenReceiverNothingOnALookFromBeforeItsFreeze) {
+  ReceiveStream& elder = b.open_receiver({options});
+  send_all(a.open_sender(b, options));
+  ASSERT_NE(bed.run_until([&] { return elder.has_message(); }), kForever);
+  b.host.disk().set_shared_reply_time(100ms);
+  elder.receive();
+  for (int freeze = 0; freeze < 2; ++freeze) {
+    b.host.pause();
+    bed.run_for(1s);
+    if (freeze == 1) other.open_receiver({options});
+    b.host.resume();
+    bed.run_for(10ms);
+    EXPECT_FALSE(elder.has_message());
+  }
+  EXPECT_EQ(bed.run_until([&] { return elder.has_message(); }), kForever);
+}
+
+TEST_F(AttemptsFolder, ServesAReceiverThatIsAwayDuringEveryLook) {
+  start(a, b);
+  const size_t before = sink->messages.size();
+  b.host.disk().set_shared_reply_time(100ms);
+  sender->send({messages[0]});
+  for (int step = 0; step < 8; ++step) {
+    b.host.pause();
+    bed.run_for(1s);
+    b.host.resume();
+    bed.run_for(5ms);
+  }
+  EXPECT_GT(sink->messages.size(), before);
+}
+
 TEST_F(AttemptsFolder, KeepsItsSuccessorWaitingThoughItWasEmptied) {
   ReceiveStream& elder = b.open_receiver({options});
   send_all(a.open_sender(b, options));
