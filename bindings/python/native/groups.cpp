@@ -390,7 +390,8 @@ Holder<ClosableGroup> join_group(const GroupEndpoint& endpoint,
 void bind_changes(py::class_<ClosableGroup, Holder<ClosableGroup>>& type) {
   const GroupOptions usual;
   const auto property = [&](const char* name, auto get, const char* help) {
-    type.def_property_readonly(name, [get](const ClosableGroup& self) { return self.use(get); }, help);
+    type.def_property_readonly(
+        name, [get](const ClosableGroup& self) { return self.use(get); }, help);
   };
   property("generation", std::mem_fn(&Group::generation), "It grows by one with each change.");
   property("newcomers_waiting", std::mem_fn(&Group::newcomers_waiting),

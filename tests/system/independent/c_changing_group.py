@@ -92,7 +92,9 @@ class Generation:
 
 
 class Group(Generation):
-    def __init__(self, endpoint: GroupEndpoint, rank: int, members: list[str], anchor: int | None, **limits: float) -> None:
+    def __init__(
+        self, endpoint: GroupEndpoint, rank: int, members: list[str], anchor: int | None, **limits: float
+    ) -> None:
         named = None if anchor is None else pointer(c_int(anchor))
         super().__init__(opened("open", endpoint, rank, members, anchor=named, **limits))
 

@@ -117,7 +117,7 @@ TEST_P(Callbacks, CallsWithDifferentLabelsFailAndTakeNoData) {
       return group.barrier();
     });
     job.groups[1]->set_label("loss");
-    for (const Operation& each : job.start([&](Group& group, int rank) { return sum(group, data[rank]); }))
+    for (const Operation& each : job.start([&](Group&group, int rank) { return sum(group, data[rank]); }))
       EXPECT_THAT([&] { each.wait(); }, throws_error(ErrorCode::incompatible, "the label \"loss\""));
     EXPECT_TRUE(data == job.patterns(count));
   }

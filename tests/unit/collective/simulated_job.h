@@ -240,7 +240,9 @@ class SimulatedJob {
       hosts[rank].run([&, rank] {
         ranks_[rank]->communicator->submit(
             Planner(rank, options_.members).all_reduce(bytes(more[rank]), DataType::int32, Reduction::sum),
-            {kTimeout, [&, rank](const std::optional<Error>& error, int) { results[rank] = {now(), error}; }});
+            {kTimeout, [&, rank](const std::optional<Error>& error, int) {
+               results[rank] = {now(), error};
+             }});
       });
     }
   }
