@@ -119,9 +119,9 @@ taketurns_result taketurns_group_newcomers_waiting(const taketurns_group* group,
 taketurns_result taketurns_group_describe(const taketurns_group* group, taketurns_group_info* info) {
   return store(info, [&] {
     const Group& ranks = required(group, "group")->group;
-    const auto& [previous_ranks, collectives] = ranks.change();
+    const std::vector<int>& previous_ranks = ranks.change().previous_ranks;
     return taketurns_group_info{ranks.rank(), ranks.size(), ranks.generation(),
-                                previous_ranks.empty() ? nullptr : previous_ranks.data(), collectives};
+                                previous_ranks.empty() ? nullptr : previous_ranks.data(), ranks.change().collectives};
   });
 }
 

@@ -65,6 +65,7 @@ void Regrouping::hand_over() {
 void Regrouping::open(const Succession::Next& next) {
   const bool is_first = generations_.empty();
   if (is_first) joined_.change.collectives = next.charter.collectives;
+  joined_.change.had_unreached |= next.charter.had_unreached;
   // Each try that loses a rank is progress, so only those that lose none can go on for ever.
   if (next.charter.members.size() != joined_.options.members.size())
     last_try_ = environment_.transport.awake() + next.options.timeout;

@@ -144,6 +144,7 @@ class Group::Implementation {
 
   void check_change(const ChangeOptions& options) const {
     for (const int excluded : options.excluded) collective::check_rank(excluded, size, "excluded rank");
+    for (const int unreached : options.unreached) collective::check_rank(unreached, size, "unreached rank");
     require(std::ssize(std::set(options.excluded.begin(), options.excluded.end())) < size,
             "a group cannot exclude all of its ranks");
     require(options.newcomers >= 0 && options.newcomers <= collective::kMaxNewcomers,

@@ -27,6 +27,7 @@ void Agreement::request(const Request& request) {
   add_cuts(request.unreached, Cut::Kind::probed);
   add_cuts(request.blocked_again, Cut::Kind::recurring);
   known_.doubted |= request.doubted;
+  known_.has_unreached |= request.has_unreached;
   known_.ready.set(rank_);
   known_.excluded |= request.excluded;
   known_.progress.merge(request.progress);
@@ -119,7 +120,8 @@ std::optional<Decision> Agreement::make_proposal() const {
   const size_t wanted = (present() & ~known_.asked).any() ? 0 : known_.wanted;
   if (late().any() || rechecking().any() || (!known_.is_impatient && newcomers.size() < wanted)) return std::nullopt;
   newcomers.resize(std::min<size_t>(newcomers.size(), wanted));
-  return Decision{without_cuts(present(), known_.cuts, standing_), newcomers, known_.progress.held};
+  return Decision{without_cuts(present(), known_.cuts, standing_), newcomers, known_.progress.held,
+                  known_.has_unreached};
 }
 
 // The ballot is the highest that this rank has heard of, so no vote breaks a promise.

@@ -28,7 +28,8 @@ class Agreement {
     /// The join has failed, and no program has asked. That counts only if no rank has joined, and is otherwise
     /// followed by the program's own request.
     bool is_provisional = false;
-    RankSet doubted;  // As in Knowledge.
+    RankSet doubted;             // As in Knowledge.
+    bool has_unreached = false;  // As in Knowledge.
   };
 
   Agreement(int rank, int size, Standing standing = {});

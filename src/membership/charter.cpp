@@ -40,6 +40,7 @@ Charter Charter::next(const Decision& decision) const {
   const bool only_confirms = is_probation() && decision.survivors.count() == members.size();
   Charter next{id, generation + (only_confirms ? 0 : 1), std::max<uint64_t>(decision.collectives, 1) - 1};
   for (const int rank : ranks_in(decision.survivors)) next.members.emplace_back(members[rank]).previous = rank;
+  next.had_unreached = decision.had_unreached;
   if (anchor) next.anchor = (decision.survivors & first_ranks(*anchor)).count();
   for (const Newcomer& newcomer : decision.newcomers) {
     Member& member = next.members.emplace_back(Member{newcomer.profile, {}, next.generation, newcomer.ticket});

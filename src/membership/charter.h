@@ -32,6 +32,7 @@ struct Charter {
   std::optional<uint64_t> predecessor;  // The last generation's id.
   RankSet cut_before;                   // As in Standing.
   RankSet blocked_before;               // As Complaints::blocked(), in any earlier generation.
+  bool had_unreached = false;           // As in GroupChange.
 
   /// Whether it has just taken newcomers in. They may be dead already, so they have no vote, and no program sees this
   /// generation. It is changed again at once, and keeps its number unless that loses a rank.

@@ -30,7 +30,7 @@ void code_set(Decoder& codec, RankSet& set, uint32_t size) {
 
 void code(auto& codec, auto& self) {
   codec(self.size, self.progress, self.wanted, self.ballot, self.proposed, self.proposal.collectives, self.is_decided,
-        self.is_impatient);
+        self.is_impatient, self.has_unreached, self.proposal.had_unreached);
   codec.require(self.size <= kMaxRanksToChange && self.wanted <= kMaxNewcomers && self.proposed <= self.ballot &&
                 std::max(self.ballot.leader, self.proposed.leader) < self.size &&
                 (!self.is_decided || self.is_accepting()));
@@ -87,6 +87,7 @@ void Knowledge::merge(const Knowledge& other) {
   wanted = std::min(wanted, other.wanted);
   for (const Newcomer& applicant : other.applicants) add_applicant(applicant);
   is_impatient |= other.is_impatient;
+  has_unreached |= other.has_unreached;
   for (const Cut& cut : other.cuts) add_cut(cut);
   doubted |= other.doubted;
   rechecked |= other.rechecked;

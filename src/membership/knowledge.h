@@ -81,6 +81,7 @@ struct Decision {
   RankSet survivors;
   std::vector<Newcomer> newcomers;
   uint64_t collectives = 0;  // As Progress::held, so no rank can have succeeded in more.
+  bool had_unreached = false;
 
   bool operator==(const Decision&) const = default;
 };
@@ -110,6 +111,8 @@ struct Knowledge {
   RankSet asked;              // Those of the ready whose requests are not provisional.
   RankSet doubted;            // These are on the hosts of a cut. No proposal is made until all have probed again,
   RankSet rechecked;          // as these have.
+
+  bool has_unreached = false;  // Some rank has given ChangeOptions::unreached.
 
   bool is_accepting() const { return ballot.round > 0 && proposed == ballot; }
   void add_applicant(const Newcomer& applicant);

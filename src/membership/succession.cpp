@@ -222,6 +222,10 @@ void Succession::tell_agreement() {
                                .newcomers = static_cast<uint32_t>(request_->newcomers),
                                .is_provisional = on_lapse_ != nullptr};
     for (const int rank : request_->excluded) request.excluded.set(rank);
+    request.has_unreached = !request_->unreached.empty();
+    for (const int rank : request_->unreached) {
+      if (rank != roster_.rank) ballots_->probes.add(rank, CutProbes::Test::data);
+    }
     if (const auto complete = ballots_->blame.accuse(membership_.complaints(), request)) {
       is_ready_ = true;
       ready_since_ = roster_.transport.awake();
