@@ -8,4 +8,6 @@
 
 **Fix.** All tests' notes are files in a folder that the harness keeps until every rank has ended. The store stays with rank 0, since other tests kill it on purpose.
 
+A review found that this had loosened one test. The store's notes vanished at each shrink, and `abort_within_each_call` reused its names, so no abort met a running call any more. Its notes now name their round.
+
 **Test.** That test, unchanged.

@@ -126,30 +126,32 @@ def abort_within_each_call():
     """Rank 2 aborts before its call, in it before the others have come, and at growing times after they have."""
     dist.init_process_group("taketurns", timeout=timedelta(seconds=60))
 
-    def abort(group, delay):
+    def abort(group, delay, go):
         time.sleep(0.02)
         if delay is not None:
-            tell("go")
+            tell(go)
             time.sleep(delay)
         group.abort()
-        tell("go")
+        tell(go)
 
     for name in calls():
         for delay in ("before", None, 0.001, 0.002, 0.003, 0.005):
             call = calls()[name]
+            go = f"go {name} {delay}"
             dist.barrier()
             if dist.get_rank() == 2:
-                thread = threading.Thread(target=abort, args=(dist.group.WORLD, None if delay == "before" else delay))
+                arguments = dist.group.WORLD, None if delay == "before" else delay, go
+                thread = threading.Thread(target=abort, args=arguments)
                 for other in range(2):
-                    hear(f"ready {other}")
+                    hear(f"{other} is ready to {go}")
                 thread.start()
                 if delay == "before":
                     thread.join()
                 has_succeeded = succeeds(call)
                 thread.join()
             else:
-                tell(f"ready {dist.get_rank()}")
-                hear("go")
+                tell(f"{dist.get_rank()} is ready to {go}")
+                hear(go)
                 has_succeeded = succeeds(call)
             assert not (check_answer(name, call, has_succeeded) and delay == "before")
 
