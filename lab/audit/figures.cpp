@@ -63,7 +63,14 @@ std::vector<BurstFigures> measure_bursts(const Evidence& evidence, std::span<con
                                           .equal_share = equal_share[row],
                                           .replay = head_start + fair_ends[row] - burst.start});
     measured.is_excused_by_loss = is_excused_only_by_loss(evidence, burst);
-    measured.has_unreachable_bound = measured.breaks_bound() && is_out_of_reach(evidence, burst, equal_share[row]);
+    // A link's delay also holds back the barrier before the burst, even if it has ended by the burst's start.
+    const Duration held_back = burst.start - start;
+    const auto is_late_by_barrier = [&] {
+      return measured.took - held_back <= kShareBound * equal_share[row] &&
+             held_back <= route_delay_between(scenario, scenario.jobs[burst.job], burst.compute_start, burst.start);
+    };
+    measured.has_unreachable_bound =
+        measured.breaks_bound() && (is_late_by_barrier() || is_out_of_reach(evidence, burst, equal_share[row]));
   }
   return figures;
 }
