@@ -70,6 +70,8 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [late-bursts](late-bursts.md) | Let every estimate recover, and tell a cable's loss and a crowd's queue by evidence. It ends with the next steps. | Stands |
 | [false-claims](false-claims.md) | Discount signs of TCP during a flood and on a long path. No fallback to an equal share. | Stands |
 | [searching-the-law](searching-the-law.md) | Screen many changes of the law at once, and keep only those that cost nothing beside TCP. | Stands |
+| [wearing-off](wearing-off.md) | Let all that a flow learns fade. It says where work on the bound stands. | Stands |
+| [steady-tests-of-the-law](steady-tests-of-the-law.md) | Judge enough seeds that a test's verdict holds on fresh ones. | Stands |
 
 ## The protocol
 
@@ -93,6 +95,7 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [what-only-the-application-knows](what-only-the-application-knows.md) | Refuse to resume until a sender has shown or named its source, and a receiver has said where it stands. | Stands |
 | [limits-of-the-threat-model](limits-of-the-threat-model.md) | Say which suspected holes lie outside the threat model. | Stands |
 | [bytes-that-are-not-checked](bytes-that-are-not-checked.md) | Add no check to shared memory or to decryption in place. | Stands |
+| [one-lease](one-lease.md) | Let only the lease ask whether a process was replaced, at both ends. | Stands |
 | [backing-off](backing-off.md) | Lengthen every retry and probe by one rule, from the peer's delay and losses. | Stands |
 
 ## The data path and the runtime
@@ -157,6 +160,8 @@ The rest of this page lists every decision by subject: [the control law](#the-co
 | [status](status.md) | Have each process write its activity to a folder, and judge the files with pure functions. | Stands |
 | [record-of-waits](record-of-waits.md) | Record whom each rank waits for, and let `status` and the alerts judge the same facts. | Stands |
 | [pytorch-backend](pytorch-backend.md) | Separate copying a result back from running the caller's callbacks. | Stands |
+| [putting-handlers-off](putting-handlers-off.md) | Have a handler wait for pending calls, or put it off. It replaces the detours of collectives. | Stands |
+| [callbacks-and-streams](callbacks-and-streams.md) | End a device's callback when its kernels have run. | Stands |
 | [device-tensors](device-tensors.md) | Let the group ask for each chunk of a device's tensor, and end a call when its copies have ended. | Stands |
 | [handlers-and-pairing](handlers-and-pairing.md) | Run signal handlers after a wait, and pair collectives by their calls, with labels. | Stands |
 | [nccl-plugin](nccl-plugin.md) | Use one endpoint for each process and interface, and agree keys through NCCL's handles. | Its keys are replaced by users-key, and its staging by nccl-speed |
