@@ -25,6 +25,7 @@ Every wait before a retry or a probe gets the flow's patience added. That is the
 
 1. Twice the peer's lag beyond 50 ms. The lag is the shorter of two round trips in a row, or of two waits for an ack. One cut or pause thus teaches
    nothing, and a repair still shows within 250 ms. It fades to zero within eight times its own length.
+   Once a reply is overdue, the path's length is taken off.
 2. What the endpoint's own absences ask for, as before.
 3. The endpoint's budget, once over 32 flows go unanswered. It never exceeds the flow's own silence, so a healthy flow's first retries stay quick.
 
@@ -53,9 +54,13 @@ On real sockets, one run each on shared cores, and three by turns on quiet ones 
 | Packets a second toward an idle rank of 50 | 119 | | 7.7 |
 | 512 diallers of a busy rank | 135 to 163 fail | | All in 12.5 s |
 
-A third of the wide join's packets are TCP's: a signed dial that takes 0.1 s gets a plain one beside it, and the kernel repeats both each second.
+After those runs, a cookie was given 4 to 8 s in place of 2 to 4, and a new cookie stopped resetting the handshake's patience. The six jobs then took 10, 18 and 24 s on shared cores.
+A run is slow if the first second's Hellos overflow the queue, before anything can be learned. A quarter to a half of its packets are then TCP's, whose dials the kernel repeats each second.
+Waiting 1 s in place of 0.1 s before a spare connection's plain dial made no difference beyond that spread. It is kept because a dial that is not made costs nothing.
 
 ## Wrong guesses
+
+A tester found [nine more](bugs/back-off-slowed-healthy-paths.md). The runs on 50 machines and the ranges above are from before their fixes.
 
 - **Every timed packet updates the last round trip.** After a freeze, the acks of two rounds came together, and a lag of 20 s kept a flow from sending its Hello. The search of groups found that.
 - **An urgent window that halves on loss,** for small messages. Twenty self-clocked windows keep a queue standing, and the law's level is tens of microseconds. A neighbour's burst took
@@ -64,4 +69,4 @@ A third of the wide join's packets are TCP's: a signed dial that takes 0.1 s get
 
 ## What it costs
 
-On a path of over 50 ms, every retry but the first tail probe waits twice the excess longer. Two cuts or pauses of under a second with only one ack between them slow the next repair by up to 0.9 s.
+On a path of over 50 ms, the first retry of a request waits twice the excess longer. Two cuts or pauses of under a second with only one ack between them slow the next repair by up to 0.9 s.

@@ -81,7 +81,8 @@ struct Context {
   NicTable nics{platform.network, clock, events, *shared};
   AddressBook peers;
   NoteQueue notes{clock};
-  RetryBudget retries{clock};
+  RetryBudget retries{clock};      ///< For flows that have a session, whose repair no absent host may slow,
+  RetryBudget dials{clock};        ///< and for those that have none.
   Time polls_until = Time::min();  ///< A fast flow is sending, and a late wake-up would idle its link.
   Bytes received;                  ///< Payload that the application has been handed.
   SpareTasks<SendTask> send_tasks;

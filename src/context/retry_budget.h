@@ -18,6 +18,8 @@ class RetryBudget {
     Share(const Share&) = delete;
     ~Share() { --budget_.unanswered_; }
 
+    RetryBudget& budget() const { return budget_; }
+
    private:
     RetryBudget& budget_;
   };
@@ -35,19 +37,20 @@ class RetryBudget {
   /// A flow has been answered again. If the fault was this host's own, the others need not wait for their turns.
   void on_silence_ended(Duration silence) {
     const Duration wait = patience(silence);
-    if (silence < kMaxPatience || wait < kUsualInterval || clock_.now() < next_round_) return;
-    next_round_ = clock_.now() + 2 * kMaxPatience;
+    if (wait < 2 * kUsualInterval || clock_.now() < next_round_) return;
+    next_round_ = clock_.now() + 2 * wait;
     timer_.set_now();
   }
 
   /// Whether a flow may begin a trial of its path now, which draws several packets. See ReplyMark.
   bool take_trial() {
+    if (clock_.now() < free_until_) return true;
     if (clock_.now() < next_trial_) return false;
     next_trial_ = clock_.now() + 2 * kUsualInterval + 4 * clock_.patience();
     return true;
   }
   /// A trial has found a fault, which other flows may well have too.
-  void refund_trial() { next_trial_ = Time::min(); }
+  void on_fault_found() { free_until_ = clock_.now() + 2 * kMaxPatience; }
 
  private:
   static constexpr int kAtFullPace = 32;
@@ -60,6 +63,7 @@ class RetryBudget {
   int unanswered_ = 0;
   Time next_round_ = Time::min();
   Time next_trial_ = Time::min();
+  Time free_until_ = Time::min();
 };
 
 }  // namespace taketurns

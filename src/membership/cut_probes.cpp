@@ -25,7 +25,10 @@ CutProbes::CutProbes(Environment& environment, const Roster& roster, const Chart
               .rank = roster.rank,
               .directory = roster.directory,
               .silence = roster.silence,
-              .seat_of = [&charter](int rank) { return Seat{charter.members[rank].profile.card, charter.id}; },
+              .seat_of =
+                  [&charter](int rank) {
+                    return Seat{charter.members[rank].profile.card, charter.id};
+                  },
               .on_failed = [](int, const Error&) {},
               .on_stuck = [](int, bool) {},
               .on_blocked = [](int, const std::string&) {}},

@@ -195,9 +195,16 @@ bool Neighbours::refresh() {
     timer_.fire_by(until);
   }
   const bool is_calm = roster_.has_joined && lasting_notices_.empty() && unanswering().empty();
+  // A host's ranks may all end together, so each is also watched closely from another host.
+  int next_elsewhere = 1;
+  while (next_elsewhere < roster_.size() &&
+         roster_.members[rank_at(next_elsewhere)].host == roster_.members[roster_.rank].host)
+    next_elsewhere *= 2;
   for (const auto& [rank, contact] : contacts_) {
     if (!contact.is_first && (!leaving_since_ || !contact.is_heard)) continue;
-    const Watch calm_watch = rank == rank_at(1) ? Watch::next : Watch::distant;
+    const Watch calm_watch = rank == rank_at(1) || (next_elsewhere < roster_.size() && rank == rank_at(next_elsewhere))
+                                 ? Watch::next
+                                 : Watch::distant;
     wanted[rank] = is_calm && !brief_watches_.contains(rank) ? calm_watch : Watch::neighbour;
   }
   bool goes_further = false;

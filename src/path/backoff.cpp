@@ -5,8 +5,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The usual intervals between retries allow for a reply that takes this long.
+// The usual intervals between retries allow for a reply that is this late.
 constexpr Duration kTimelyReply = 50ms;
+// No cable is longer, so the rest of a round trip is a queue even if it has stood from the start.
+constexpr Duration kLongestDistance = 350ms;
 // Losses seldom make a flow wait this long, beyond its patience. Such a wait is a cut or a pause, and does not count.
 constexpr Duration kShortestCut = 1s;
 constexpr Duration kLongestWaitCounted = 500ms;
@@ -17,12 +19,13 @@ constexpr int kLagsRemembered = 8;
 }  // namespace
 
 // The packets that have met one pause of either end are answered together, and count as one.
-void Backoff::on_round_trip(Time sent) {
+void Backoff::on_round_trip(Time sent, Duration least) {
   const Time now = clock_.now();
   if (now >= round_began_ + kTimelyReply / 2) {
     earlier_round_trip_ = last_round_trip_;
     round_began_ = now;
   }
+  distance_ = std::min(least, kLongestDistance);
   last_round_trip_ = std::min(now - sent, kLongestLag);
 }
 
@@ -33,27 +36,27 @@ void Backoff::on_ack(Duration waited) {
   last_heard_ = clock_.now();
 }
 
-// One late Welcome says little, so only a part of its delay counts until a round trip has confirmed it.
+// The Hellos that were repeated before the first Challenge came go on drawing others for one round trip.
+void Backoff::on_challenged() {
+  const Time now = clock_.now();
+  if (challenged_ == kNever || now > last_heard_ + kShortestCut) challenged_ = now;
+  last_heard_ = now;
+  earlier_round_trip_ = last_round_trip_ = std::min(now - challenged_, kLongestLag);
+  distance_ = last_wait_ = usual_wait_ = {};
+}
+
 void Backoff::on_session_begun() {
-  const Time now = clock_.now();
-  last_round_trip_ = std::clamp(now - std::exchange(challenged_, kNever), {}, kLongestLag);
-  earlier_round_trip_ = last_round_trip_ / 2;
-  round_began_ = last_heard_ = now;
-  last_wait_ = usual_wait_ = {};
+  challenged_ = kNever;
+  round_began_ = last_heard_ = clock_.now();
 }
 
-Duration Backoff::lag() const {
-  const Time now = clock_.now();
-  if (challenged_ != kNever) {
-    const Duration waited = now - challenged_;
-    return std::min(waited, 2 * kLongestLag - waited);  // After that, it has more likely been cut off.
-  }
-  const Duration learned = std::max(std::min(earlier_round_trip_, last_round_trip_), usual_wait_);
-  return std::min(learned, 2 * (learned - (now - last_heard_) / kLagsRemembered));
-}
-
+// A queue that has stood from the start looks like distance, so the first retry waits for the whole round trip. Once a
+// reply is overdue, the path may be cut, and its length must not slow the repair.
 Duration Backoff::patience(Duration silence) const {
-  return std::max({clock_.patience(), 2 * (lag() - kTimelyReply), budget_.patience(silence)});
+  const Duration round_trip = std::min(earlier_round_trip_, last_round_trip_);
+  const Duration learned = std::max(round_trip, usual_wait_) - (silence > round_trip ? distance_ : Duration{});
+  const Duration lag = std::min(learned, 2 * (learned - (clock_.now() - last_heard_) / kLagsRemembered));
+  return std::max(clock_.patience(), 2 * (lag - kTimelyReply));
 }
 
 }  // namespace taketurns

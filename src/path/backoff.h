@@ -1,6 +1,5 @@
 #pragma once
 
-#include "context/retry_budget.h"
 #include "platform/timer.h"
 
 namespace taketurns {
@@ -10,27 +9,24 @@ namespace taketurns {
 /// nothing, and what it has learned fades.
 class Backoff {
  public:
-  Backoff(const Clock& clock, RetryBudget& budget) : clock_(clock), budget_(budget) {}
+  explicit Backoff(const Clock& clock) : clock_(clock) {}
 
-  /// Call this for every timed packet, path probes included.
-  void on_round_trip(Time sent);
+  /// Call this for every timed packet, path probes included. `least` is the path's round trip without a queue.
+  void on_round_trip(Time sent, Duration least);
   /// An Ack has come, this long after the first packet since the last one.
   void on_ack(Duration waited);
-  /// The responder lives, so a Welcome that is late is probably in a queue.
-  void on_challenged() { challenged_ = clock_.now(); }
+  void on_challenged();
   void on_session_begun();
 
-  /// It is nearly always zero. With the time that the flow has gone unanswered, it includes the endpoint's budget.
-  Duration patience(Duration silence = {}) const;
+  /// It is nearly always zero. `silence` is how long the flow has gone unanswered.
+  Duration patience(Duration silence) const;
 
  private:
-  Duration lag() const;
-
   const Clock& clock_;
-  RetryBudget& budget_;
-  Time challenged_ = kNever;
+  Time challenged_ = kNever;  // The first Challenge of the handshake under way.
   Time round_began_ = Time::min();
   Time last_heard_{};
+  Duration distance_{};
   Duration last_round_trip_{};
   Duration earlier_round_trip_{};  // The last of the previous round of replies.
   Duration last_wait_{};

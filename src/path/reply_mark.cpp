@@ -24,7 +24,6 @@ std::optional<MarkTrial> ReplyMark::on_reply(PacketNumber number, Time now, Dura
   const Time next_trial = now + kTrialInterval + kPatiencesBetweenTrials * patience;
   has_lost_replies_ |= lost_replies_.on_reply(number, now);
   if (silence_at_trial_ > Duration{}) next_trial_ = next_trial;  // This may be an echo of that trial.
-  silence_at_trial_ = {};
   if (!has_lost_replies_ || !follows_a_gap || now < next_trial_ || !budget_.take_trial()) return std::nullopt;
   has_lost_replies_ = false;
   next_trial_ = next_trial;
@@ -34,8 +33,9 @@ std::optional<MarkTrial> ReplyMark::on_reply(PacketNumber number, Time now, Dura
 std::optional<MarkTrial> ReplyMark::on_request(Duration unanswered_for, Duration reply_time) {
   const Duration usual = kSilenceBeforeTrial + 2 * std::min(reply_time, kLongestReplyTime);
   if (unanswered_for < std::max(usual, 2 * silence_at_trial_) || !budget_.take_trial()) return std::nullopt;
-  silence_at_trial_ = unanswered_for;
-  return next_frame();
+  // One silence has one trial, which takes several round trips.
+  const bool goes_on = std::exchange(silence_at_trial_, unanswered_for) > Duration{} && !has_failed_;
+  return goes_on ? MarkTrial{trial_} : next_frame();
 }
 
 MarkTrial ReplyMark::next_frame() {
@@ -49,7 +49,7 @@ std::optional<MarkTrial> ReplyMark::on_echo(const MarkEcho& echo) {
   if (lead_of_plain_ <= greatest_lead_) return std::nullopt;
   greatest_lead_ = lead_of_plain_;
   has_failed_ = lead_of_plain_ >= kTellingLead;
-  if (has_failed_) budget_.refund_trial();
+  if (has_failed_) budget_.on_fault_found();
   return MarkTrial{has_failed_ ? MarkTrial::kFailed : trial_};
 }
 

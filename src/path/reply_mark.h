@@ -18,6 +18,8 @@ class ReplyMark {
   /// These return the frame that is due, if any. A policer's bucket is empty just after it has dropped a reply.
   std::optional<MarkTrial> on_reply(PacketNumber number, Time now, Duration patience);
   std::optional<MarkTrial> on_request(Duration unanswered_for, Duration reply_time);
+  /// Only an Ack ends a silence.
+  void on_ack() { silence_at_trial_ = {}; }
   /// It returns MarkTrial::kFailed once, when the mark is found to be at fault.
   std::optional<MarkTrial> on_echo(const MarkEcho& echo);
 

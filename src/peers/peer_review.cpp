@@ -112,7 +112,8 @@ void PeerMonitor::update_probing(Peer& peer) {
   const bool has_witness = sight_of(peer.card) == Sight::connected;
   bool exchanges_news = false;
   bool is_close = false;
-  Duration silence = peer.least_silence;
+  Duration silence =
+      doubts_witness ? Duration{} : peer.least_silence;  // An end must show at once, however slow the peer was.
   std::tuple last_terms(Watch::none, Duration(), false);
   for (const Interest& interest : peer.interests) {
     if (interest.watch == Watch::none || interest.state >= PeerState::ended) continue;

@@ -23,7 +23,7 @@ class WitnessSockets {
   struct Dial {
     Address peer;
     std::optional<Secret> secret;  // With the peer's, the connection is signed.
-    std::string interface{};
+    std::string interface {};
     bool may_use_listening_port = false;
   };
 

@@ -45,7 +45,7 @@ struct HandshakePacket {
 class Handshake {
  public:
   /// A session must be remembered for this long, or its Hello could be replayed.
-  static constexpr Duration kCookieLife = std::chrono::seconds(4);
+  static constexpr Duration kCookieLife = std::chrono::seconds(8);
   /// Hellos are padded to at least this size, and no reply is longer than its Hello, so none can amplify traffic.
   static constexpr size_t kHelloSize = 256;
 

@@ -15,13 +15,13 @@ class FlowBackoff : public testing::Test {
   void exchange(Duration round_trip) {
     const Time sent = clock.now();
     pass(round_trip);
-    backoff.on_round_trip(sent);
+    backoff.on_round_trip(sent, distance);
     backoff.on_ack(round_trip);
   }
 
   Clock clock{Time()};
-  RetryBudget budget{clock};
-  Backoff backoff{clock, budget};
+  Duration distance = 1ms;
+  Backoff backoff{clock};
 };
 
 TEST_F(FlowBackoff, LearnsNothingFromOnePause) {
@@ -29,17 +29,28 @@ TEST_F(FlowBackoff, LearnsNothingFromOnePause) {
   exchange(1ms);
   const Time second = clock.now();
   pass(20s);
-  for (const Time sent : {first, second, second}) backoff.on_round_trip(sent);
+  for (const Time sent : {first, second, second}) backoff.on_round_trip(sent, distance);
   backoff.on_ack(20s);
-  EXPECT_EQ(backoff.patience(), 0s);
+  EXPECT_EQ(backoff.patience(0s), 0s);
+}
+
+TEST_F(FlowBackoff, RetriesQuicklyOnALongPathOnceAReplyIsOverdue) {
+  distance = 300ms;
+  for (int round = 0; round < 5; ++round) exchange(310ms);
+  EXPECT_EQ(backoff.patience(400ms), 0s);
+}
+
+TEST_F(FlowBackoff, LearnsNothingFromACutWithinAHandshake) {
+  backoff.on_challenged();
+  for (int step = 0; step < 20; ++step, pass(100ms)) EXPECT_EQ(backoff.patience(0s), 0s);
 }
 
 TEST_F(FlowBackoff, OutwaitsASlowPeerAndForgetsItWithOrWithoutReplies) {
   for (const bool has_replies : {true, false}) {
     for (int round = 0; round < 2; ++round) exchange(400ms);
-    EXPECT_GT(backoff.patience(), 400ms);
+    EXPECT_GT(backoff.patience(0s), 400ms);
     for (int round = 0; round < 10; ++round) has_replies ? exchange(1ms) : pass(400ms);
-    EXPECT_EQ(backoff.patience(), 0s);
+    EXPECT_EQ(backoff.patience(0s), 0s);
   }
 }
 

@@ -49,6 +49,12 @@ TEST_P(MarkedReplies, LoseTheirMarkIfItIsDroppedLaterAndThePathLosesOtherPackets
   EXPECT_FALSE(are_marked());
 }
 
+TEST_P(MarkedReplies, LoseTheirMarkOnALongPathWithinSomeRoundTrips) {
+  SpineRig far({Spine{.delay = 40ms}}, Rate::bits_per_second(1e9), GetParam());
+  far.filter = [](const sim::Datagram& packet) { return packet.dscp == 0; };
+  EXPECT_LT(far.deliver(far.connect_new_pair(), 1, 100), 2s);
+}
+
 TEST_P(MarkedReplies, LoseTheirMarkIfItIsPoliced) {
   for (const int each_second : {50, 500}) {
     const SpineRig::Link policed = rig.connect_new_pair();

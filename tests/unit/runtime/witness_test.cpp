@@ -26,7 +26,8 @@ const Address kLoopback = Address::ipv4(0x7f000001, 0);
 const Key kKey = Key::generate();
 
 std::unique_ptr<Witness> make(const Key& key = kKey) {
-  return make_witness(kLoopback, {}, [] {}, key);
+  return make_witness(
+      kLoopback, {}, [] {}, key);
 }
 
 bool comes_to(const Witness& witness, const Witness::Card& peer, Sight sight) {
@@ -78,7 +79,7 @@ TEST(Witness, KeepsOneOfTwoCrossedConnectionsAndProbesItSeldom) {
   staying->watch({card, kLoopback});
   EXPECT_TRUE(eventually([&] {
     return staying->sight_of(card) == Sight::connected && ending->sight_of(staying->card()) == Sight::connected &&
-           idle_times() == std::multiset{2, 30};
+           idle_times() == std::multiset{2, 20};
   }));
   ending.reset();
   EXPECT_TRUE(comes_to(*staying, card, Sight::ended));
@@ -193,7 +194,9 @@ TEST(Witness, ListensAndDialsWithinItsRange) {
   const PortRange range{25'900, 25'907};
   const std::set<uint16_t> inherited = tcp_ports();
   std::vector<std::unique_ptr<Witness>> all(4);
-  for (auto& each : all) each = make_witness(Address::ipv4(0x7f000001, range.first), range, [] {}, kKey);
+  for (auto& each : all)
+    each = make_witness(
+        Address::ipv4(0x7f000001, range.first), range, [] {}, kKey);
   for (size_t one = 0; one < all.size(); ++one) {
     for (size_t other = 0; other < one; ++other) {
       all[one]->watch({all[other]->card(), kLoopback});
@@ -210,7 +213,8 @@ TEST(Witness, NeedsOnlyOnePortEvenIfBothDial) {
     std::array<std::unique_ptr<Witness>, 2> pair;
     for (const uint16_t side : {0, 1}) {
       const auto port = static_cast<uint16_t>(25'910 + side);
-      pair[side] = make_witness(Address::ipv4(0x7f000001, port), {port, port}, [] {}, kKey);
+      pair[side] = make_witness(
+          Address::ipv4(0x7f000001, port), {port, port}, [] {}, kKey);
     }
     const Witness::Card card = pair[attempt % 2]->card();
     for (const int side : {0, 1}) pair[side]->watch({pair[1 - side]->card(), kLoopback});
@@ -225,7 +229,8 @@ TEST(Witness, NeedsOnlyOnePortEvenIfBothDial) {
 
 TEST(Witness, DialsOnceAnOldConnectionHasLetGoOfItsOnlyPort) {
   const SocketAddress port(Address::ipv4(0x7f000001, 25'912));
-  const std::unique_ptr<Witness> own = make_witness(Address::ipv4(0x7f000001, 25'912), {25'912, 25'912}, [] {}, kKey);
+  const std::unique_ptr<Witness> own = make_witness(
+      Address::ipv4(0x7f000001, 25'912), {25'912, 25'912}, [] {}, kKey);
   const std::unique_ptr<Witness> other = make();
   const SocketAddress listener(Address::ipv4(0x7f000001, static_cast<uint16_t>(other->card().port)));
   {
@@ -310,7 +315,8 @@ TEST(Witness, SignsForBothFamiliesOnOnePort) {
   if (bind(trial.get(), SocketAddress(ipv6).get(), sizeof(sockaddr_in6)) != 0) GTEST_SKIP() << "it needs IPv6";
   for (const Address& host : {kLoopback, ipv6}) {
     const std::unique_ptr<Witness> own = make();
-    std::unique_ptr<Witness> other = make_witness(Address(), {}, [] {}, kKey);
+    std::unique_ptr<Witness> other = make_witness(
+        Address(), {}, [] {}, kKey);
     const Witness::Card card = other->card();
     own->watch({card, host});
     ASSERT_TRUE(comes_to(*own, card, Sight::connected));
@@ -476,8 +482,8 @@ TEST_F(ProxiedWitness, KeepsFewConnectionsOfStrangersAndStillTakesAPeers) {
 
 TEST(Witness, TakesAnotherPortIfItsOwnIsInUse) {
   const std::unique_ptr<Witness> first = make();
-  const std::unique_ptr<Witness> second =
-      make_witness(Address::ipv4(0x7f000001, static_cast<uint16_t>(first->card().port)), {}, [] {}, kKey);
+  const std::unique_ptr<Witness> second = make_witness(
+      Address::ipv4(0x7f000001, static_cast<uint16_t>(first->card().port)), {}, [] {}, kKey);
   first->watch({second->card(), kLoopback});
   EXPECT_TRUE(comes_to(*first, second->card(), Sight::connected));
 }
