@@ -116,6 +116,7 @@ def _change(group: Any, excluded: Sequence[int], newcomers: int, patience: timed
     carrier = extension.load().change(ours, list(excluded), newcomers, seconds, is_default, gloo.release)
     last_call, size = _settle_last_call(group), group.size()
     was_out_of_reach = ours.has_failed_by_silence() or ours.has_deaths()
+    was_out_of_reach |= extension.load().group_named(carrier.id).follows_unreached_ranks()
     backend, store = joining.backend_in(carrier), c10d._get_process_group_store(group)
     is_listed = group not in unlisted.groups()
     job_ranks = None if is_default else c10d.get_process_group_ranks(group)

@@ -1,6 +1,7 @@
 #include "changing.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "leaving.h"
 #include "serving.h"
@@ -20,6 +21,21 @@ Duration time_since(Time start) { return std::chrono::steady_clock::now() - star
 bool has_only_survivors(const SharedGroup& subgroup, const std::vector<int>& survivors) {
   const std::vector<int> ranks = subgroup.options().job_ranks;
   return !ranks.empty() && std::ranges::all_of(ranks, [&](int rank) { return std::ranges::count(survivors, rank); });
+}
+
+/// The ranks that these subgroups have found out of reach. The default group may exchange nothing with them.
+std::vector<int> unreached_in(const Groups& subgroups, size_t job_size) {
+  std::vector<int> unreached;
+  for (const auto& subgroup : subgroups) {
+    subgroup->call({}, [&](Group& group) {
+      const std::optional<Error> error = group.error();
+      const std::vector<int>& job_ranks = group.options().job_ranks;
+      if (!error || error->code() != ErrorCode::peer_silent || job_ranks.empty()) return;
+      for (const int rank : error->failed_ranks()) unreached.push_back(job_ranks.at(rank));
+    });
+  }
+  std::erase_if(unreached, [&](int rank) { return std::cmp_greater_equal(rank, job_size); });  // Another parent's.
+  return unreached;
 }
 
 bool ends_within(const Operation& operation, Duration limit) {
@@ -56,9 +72,11 @@ NextGroup agree_on(const Change& change, SharedGroup& group) {
 
   bool has_broken = group.is_broken();
   std::optional<NextGroup> next;
-  call_with_arguments(group, [&](Group& changing) { next = changing.begin_change(change.options); });
-  TORCH_CHECK_WITH(DistBackendError, next, "taketurns: the process group has been destroyed");
   std::erase_if(ending, [&](const auto& each) { return each.get() == &group; });
+  ChangeOptions options = change.options;
+  options.unreached = unreached_in(ending, group.options().members.size());
+  call_with_arguments(group, [&](Group& changing) { next = changing.begin_change(options); });
+  TORCH_CHECK_WITH(DistBackendError, next, "taketurns: the process group has been destroyed");
   for (const auto& other : ending) other->call({}, &Group::end_calls);
   while (!ends_within(next->operation(), kFaultCheck)) {
     raise_ctrl_c();

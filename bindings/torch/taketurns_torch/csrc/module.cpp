@@ -167,6 +167,10 @@ bool has_failed_by_silence(SharedGroup& shared) {
   return error && error->code() == ErrorCode::peer_silent;
 }
 
+bool follows_unreached_ranks(SharedGroup& shared) {
+  return read_group(shared, [](Group& group) { return group.change().had_unreached; });
+}
+
 bool is_busy(const SharedGroup& shared) { return !std::ranges::all_of(shared.unfinished(), &Task::has_ended); }
 
 /// Another thread may be between two calls, as one that saves a checkpoint is.
@@ -220,6 +224,7 @@ PYBIND11_MODULE(taketurns_torch_native, module) {
       .def("has_failed", &SharedGroup::has_failed, without_gil)
       .def("address", address_of, without_gil)
       .def("generation", generation_of, without_gil)
+      .def("follows_unreached_ranks", follows_unreached_ranks, without_gil)
       .def("calls", &SharedGroup::calls, without_gil)
       .def(
           "note_call_that_never_began", [](SharedGroup& self) { self.note_call(std::nullopt); }, without_gil)
