@@ -58,7 +58,7 @@ class Rank:
 
 def counters(interface: str) -> dict[str, int]:
     """The bytes that the host has sent, and its cores' ticks."""
-    names = "user nice system idle disk interrupts soft_interrupts stolen".split()
+    names = ["user", "nice", "system", "idle", "disk", "interrupts", "soft_interrupts", "stolen"]
     ticks = dict(zip(names, map(int, Path("/proc/stat").read_text().split()[1:]), strict=False))
     sent = int(Path("/sys/class/net", interface, "statistics/tx_bytes").read_text())
     return {"sent": sent, "all": sum(ticks.values())} | ticks

@@ -84,14 +84,14 @@ def describe_calls(case: Case, calls: list[Call], rate: float, options: argparse
         shared = case.jobs_on_a_host * replace(case.jobs[call.job], nic=math.inf).limit(rate)
         return call.times[0] > 1.5 * max(shared, call.limit) + options.buffer  # The rank that began last is quickest.
 
-    late = [*filter(is_late, calls)]
+    first, late = calls[0], [*filter(is_late, calls)]
     slowdowns = [call.slowdown for call in settled]
     worst = max(fmean(call.slowdown for call in settled if call.job == job) for job in {call.job for call in settled})
     ends = [median(quantile(call.times, part) / call.limit for call in settled) for part in (0.5, 0.9, 1)]
     lines = [
         f"slowdown {fmean(slowdowns):.3f}, worst job {worst:.2f}, slowest 1% {quantile(slowdowns, 0.99):.2f}; "
         f"{len(late)} of {len(calls)} late; half, 90% and all of the ranks end at {ends[0]:.2f} {ends[1]:.2f} "
-        f"{ends[2]:.2f} limits of {calls[0].limit:.3f} s, and the first call at {calls[0].times[-1] / calls[0].limit:.2f}"
+        f"{ends[2]:.2f} limits of {first.limit:.3f} s, and the first call at {first.times[-1] / first.limit:.2f}"
     ]
     if options.course:
         spans = defaultdict(list)

@@ -1,5 +1,12 @@
 """Hosts h0, h1... at 10.0.N.2, joined by a wire in user space whose delay, loss and cuts change at an exact time."""
-import fcntl, heapq, mmap, random, select, struct
+
+import fcntl
+import heapq
+import mmap
+import random
+import select
+import struct
+
 from ranks import *
 
 _state = np.frombuffer(mmap.mmap(-1, 4096))
