@@ -154,6 +154,18 @@ TEST(ShortBuffer, FastFlowsStopOverflowingIt) {
   EXPECT_LT(overflowed(played), played.datagrams / 100);
 }
 
+// They should lose under 5% of their packets, but lose a third. The limit keeps that fault from growing.
+TEST(Relaunch, OpenBugThirtyRingsOnASlowLinkTakeEachOtherForTcp) {
+  constexpr int kSeeds = 6;
+  double lost = 0;
+  for (const uint64_t seed : seeds(kSeeds)) {
+    const sim::Playback played = sim::play(own_scenario("thirty-rings-start-together", seed, true));
+    lost += static_cast<double>(overflowed(played)) / static_cast<double>(played.datagrams) / kSeeds;
+  }
+  EXPECT_LT(lost, 0.48);
+  expect_known_fault(lost > 0.05, fmt::format("{:.1f}% of the packets are lost", 100 * lost));
+}
+
 TEST(SharedPolicer, NeitherJobFloodsItForGood) {
   MissCount misses;
   for (const uint64_t seed : seeds(12)) {
