@@ -29,6 +29,7 @@ The other entries:
 | `policer_by_limit.cpp`, `rate_by_plateau.cpp` | None | Listings | [One law](../one-law.md) |
 | `drains-allow-for-uneven-hosts.patch`, `drains-with-less-margin.patch` | None | Listings | [The loop](../the-loop.md) |
 | `best-rate-without-bunched-acks.patch`, `sprints-against-the-highest-rate.patch` | In their first lines | Patches | [The rate alone](../the-rate-alone.md) |
+| `a-crowd-begins-with-trust.patch` | In its first line | A patch | [Wearing off](../wearing-off.md#the-relaunch) |
 | `short-bursts-without-blind-trips.patch` | 6e62d4d0 | A patch, of which the law now has a part: no round trips count as progress | [The rate alone](../the-rate-alone.md) |
 | `shift-after-the-price.patch`, `sooner-floor-for-many-trunks.patch`, `gentler-opening-of-long-bursts.patch` | In their first lines | Patches | [The landing](../landing-the-law.md) |
 | `news-only-for-wide-rings.patch` | None | A listing | [The landing](../landing-the-law.md) |

@@ -18,11 +18,11 @@ class UnmetLimits {
   /// The last burst was paced for so many round trips.
   void on_new_burst(double trips) {
     const Burst last = std::exchange(present_, {});
-    usual_size_ = std::max(usual_size_ * kSizeKept, last.size);
-    // A small burst that is over at once says nothing of what a large one would meet.
-    const unsigned tests = last.size * 2 >= usual_size_ || trips > kTestingTrips ? 1 : 0;
-    lossless_ = last.has_lost ? 0 : lossless_ + tests;
-    unlimited_ = last.has_met_limit ? 0 : unlimited_ + tests;
+    largest_ = std::max(largest_, last.size);
+    // No number of small bursts tells what a large one would meet. But one that crawls is held back by the old loss.
+    const bool is_large = last.size * 2 >= largest_;
+    lossless_ = last.has_lost ? 0 : lossless_ + (is_large || trips > kCrawlingTrips ? 1 : 0);
+    unlimited_ = last.has_met_limit ? 0 : unlimited_ + (is_large ? 1 : 0);
   }
 
   bool doubts_loss() const { return lossless_ >= kBursts; }
@@ -37,11 +37,10 @@ class UnmetLimits {
 
   // Fewer can fit a policer's bucket, or miss a queue, by chance.
   static constexpr unsigned kBursts = 3;
-  static constexpr double kTestingTrips = 6;
-  static constexpr double kSizeKept = 0.98;  // By each burst.
+  static constexpr double kCrawlingTrips = 6;
 
   Burst present_{};
-  Bytes usual_size_;  // Of the largest recent bursts.
+  Bytes largest_;
   unsigned lossless_ = 0;
   unsigned unlimited_ = 0;
 };

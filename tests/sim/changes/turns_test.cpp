@@ -1,4 +1,6 @@
 // Three jobs share a link. The first loses a rank, goes on, and later takes in a replacement by broadcast.
+#include <fmt/core.h>
+
 #include "collective/regrouping.h"
 #include "collective/simulated_job.h"
 #include "plans/cluster.h"

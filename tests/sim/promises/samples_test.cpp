@@ -149,6 +149,25 @@ TEST(TinyBursts, MakeNoLargeBurstAmongThemOverflowTheBuffer) {
   }
 }
 
+TEST(TinyBursts, NorDoAThousandInARow) {
+  std::vector<std::string_view> sizes(1000, R"("2KB")");
+  sizes[0] = sizes[1] = R"("1MB")";
+  const std::string text =
+      fmt::format(R"(duration = "20s"
+[fabric]
+nic = "1Gbit"
+links = [{{ between = ["a", "b"], rate = "50Mbit" }}]
+[[job]]
+name = "lone"
+workers = ["a", "b"]
+pattern = "pairs"
+compute = [{}]
+burst = [{}]
+)",
+                  fmt::join(std::vector<std::string_view>(sizes.size(), R"("5ms")"), ","), fmt::join(sizes, ","));
+  EXPECT_LT(overflowed(sim::play(parse_scenario(text, "lone.toml", {.untuned = true}))), 100);
+}
+
 TEST(ShortBuffer, FastFlowsStopOverflowingIt) {
   const sim::Playback played = sim::play(short_buffer(seeds(1)[0]));
   EXPECT_LT(overflowed(played), played.datagrams / 100);

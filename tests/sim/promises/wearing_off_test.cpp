@@ -111,8 +111,11 @@ std::vector<Fault> faults() {
        [](Path& on) {
          const std::string worker = fmt::format("workers = [\"job/{}\"]", on.random.below(2));
          std::string stalls;
-         for (double at = on.begins; at < on.ends - 5; at += log_uniform(on.random, 8, 30))
+         double at = on.begins;
+         while (at < on.ends - 5) {
            stalls += event("pause", worker, ms(at), "5ms");
+           at += log_uniform(on.random, 8, 30);
+         }
          return stalls;
        }},
       {"Tcp", [](Path& on) { return on.neighbour("tcp-cubic"); }},
