@@ -20,6 +20,8 @@ With this alone, the neighbour's slowest burst took 1.1 s. Simulated, it fell fr
 
 That was not enough behind a buffer of 100 ms, where nothing is lost. Workers that each awaited 32 KiB kept a queue standing, and the neighbour took 15 to 20 shares. So for a second after a round trip has been 2 ms over its least, only 1 KiB may be under way. Those cases then took 0.3 to 0.4. Halving the urgent window on loss did not help, since such senders keep a queue at any window.
 
+Held messages first shared the large ones' stream, and a tester saw 8 bytes wait 4.8 s behind one. They now have their own.
+
 **Wrong guess:** that a held message should suggest a burst, as a large one does. A steady stream of them then looked like one burst that was always about to finish, and the neighbour took 10 to 13 shares.
 
 ## Cost

@@ -47,9 +47,7 @@ PointToPoint::PointToPoint(Membership& membership, Backlog& backlog, Duration ti
       control_(
           membership.roster(),
           {.kind = "p2p", .urgent = true, .on_change = [this](int peer) { guarded([&] { read_control(peer); }); }}),
-      rendezvous_(membership.roster(), {.kind = "p2p-bulk",
-                                        .window = Bytes(0),
-                                        .on_change = [this](int peer) { guarded([&] { advance_rendezvous(peer); }); }}),
+      rendezvous_{make_rendezvous(kSmall), make_rendezvous(kLarge)},
       timer_(transport_, [this] { guarded([&] { check_deadlines(); }); }),
       reminder_timer_(transport_, [this] { remind_peers(); }),
       last_calls_(membership, {.open_streams = [this](int peer) { control_.open(peer); },
@@ -61,6 +59,14 @@ PointToPoint::PointToPoint(Membership& membership, Backlog& backlog, Duration ti
                                           signal(peer, Kind::question);
                                         },
                                     .on_deadlock = [this] { on_deadlock(); }}) {}
+
+size_t PointToPoint::class_of(size_t size) { return size <= kMaxEagerBytes ? kSmall : kLarge; }
+
+Channels PointToPoint::make_rendezvous(size_t size_class) {
+  const auto on_change = [this, size_class](int peer) { guarded([&] { advance_rendezvous(peer, size_class); }); };
+  return {membership_.roster(),
+          {.kind = size_class == kSmall ? "p2p-held" : "p2p-bulk", .window = Bytes(0), .on_change = on_change}};
+}
 
 PointToPoint::Pending PointToPoint::pending(int peer, int tag, const MessageTerms& terms, Completion completion) {
   ++activity_;
@@ -232,50 +238,65 @@ void PointToPoint::on_clear_to_send(const Header& header, Send& send) {
   if (!send.is_held_back && !membership_.roster().directory.shares_memory_with(send.peer))
     transport_.suggest_burst(Bytes(send.data.size()));
   send.piece = piece_size(header.is_staged != 0 || !send.loads.empty());
-  peers_[send.peer].cleared_sends.push_back(header.number);
-  send_cleared(send.peer);
+  const size_t size_class = class_of(send.data.size());
+  peers_[send.peer].queues[size_class].cleared_sends.push_back(header.number);
+  send_cleared(send.peer, size_class);
 }
 
-void PointToPoint::send_cleared(int peer) {
-  for (auto& cleared = peers_[peer].cleared_sends; !cleared.empty(); cleared.pop_front()) {
+void PointToPoint::send_cleared(int peer, size_t size_class) {
+  Queues& queues = peers_[peer].queues[size_class];
+  Channels& rendezvous = rendezvous_[size_class];
+  for (auto& cleared = queues.cleared_sends; !cleared.empty(); cleared.pop_front()) {
     Send& send = sends_.at({peer, cleared.front()});
     for (const size_t piece = send.piece; send.queued < send.data.size(); send.queued += piece) {
       if (!send.loads.empty() && send.completion.staging->loaded() < send.loads[send.queued / piece]) return;
-      rendezvous_.send(peer, {send.data.subspan(send.queued, std::min(piece, send.data.size() - send.queued))});
+      rendezvous.send(peer, {send.data.subspan(send.queued, std::min(piece, send.data.size() - send.queued))});
     }
-    send.messages_sent = rendezvous_.messages_sent(peer);
-    peers_[peer].rendezvous_sends.push_back(cleared.front());
+    send.messages_sent = rendezvous.messages_sent(peer);
+    queues.sends.push_back(cleared.front());
   }
 }
 
 void PointToPoint::on_loaded() {
   guarded([&] {
     for (auto& [rank, peer] : peers_) {
-      send_cleared(rank);
+      for (const size_t size_class : {kSmall, kLarge}) send_cleared(rank, size_class);
       for (const Receives::iterator receive : std::exchange(peer.early_receives, {})) send_receipt(receive);
     }
   });
 }
 
-void PointToPoint::advance_rendezvous(int peer) {
-  for (auto& receives = peers_[peer].rendezvous_receives; !receives.empty();) {
-    const std::optional<Message> piece = rendezvous_.receive(peer);
+void PointToPoint::advance_rendezvous(int peer, size_t size_class) {
+  Queues& queues = peers_[peer].queues[size_class];
+  Channels& rendezvous = rendezvous_[size_class];
+  while (!queues.receives.empty()) {
+    const Receives::iterator entry = queues.receives.front();
+    Receive& receive = entry->second;
+    if (receive.missing == 0) {
+      queues.receives.pop_front();
+      send_receipt(entry);
+      continue;
+    }
+    const std::optional<Message> piece = rendezvous.receive(peer);
     if (!piece) break;
-    const Receives::iterator receive = receives.front();
     const size_t size = piece->payload.bytes.size();
-    if (Staging* const staging = receive->second.completion.staging)
-      staging->store(receive->second.data.last(receive->second.missing).first(size));
-    receive->second.missing -= size;
-    if (receive->second.missing > 0) continue;
-    receives.pop_front();
-    send_receipt(receive);
+    if (Staging* const staging = receive.completion.staging)
+      staging->store(receive.data.last(receive.missing).first(size));
+    receive.missing -= size;
   }
-  rendezvous_.commit(peer);
-  for (auto& sends = peers_[peer].rendezvous_sends; !sends.empty(); sends.pop_front()) {
+  rendezvous.commit(peer);
+  for (auto& sends = queues.sends; !sends.empty(); sends.pop_front()) {
     const auto send = sends_.find({peer, sends.front()});
-    if (!rendezvous_.is_done_with(peer, send->second.messages_sent)) break;
+    if (!rendezvous.is_done_with(peer, send->second.messages_sent)) break;
     send->second.messages_sent = 0;
     finish_send_if_done(send);
+  }
+}
+
+void PointToPoint::close_rendezvous(int peer) {
+  for (const size_t size_class : {kSmall, kLarge}) {
+    rendezvous_[size_class].close(peer);
+    advance_rendezvous(peer, size_class);
   }
 }
 
@@ -311,15 +332,19 @@ void PointToPoint::match(Receives::iterator entry, const Request& request) {
   if (receive.completion.has_label != nullptr) *receive.completion.has_label = request.header.terms.has_label != 0;
   receive.peer = request.peer;
   receive.number = request.header.number;
+  const size_t size_class = class_of(receive.data.size());
+  auto& under_way = peers_[request.peer].queues[size_class].receives;
   if (request.data.bytes.size() == request.header.size) {
     std::copy_n(request.data.bytes.data(), request.data.bytes.size(), receive.data.data());  // As one memmove.
     if (receive.completion.staging != nullptr) receive.completion.staging->store(receive.data);
-    return send_receipt(entry);
+    // An empty message cannot be held back, but must not pass those that are.
+    return receive.data.empty() && !under_way.empty() ? under_way.push_back(entry) : send_receipt(entry);
   }
   receive.missing = receive.data.size();
   const bool is_staged = receive.completion.staging != nullptr || request.header.is_staged != 0;
-  for_each_piece(receive.data, piece_size(is_staged), [&](Output piece) { rendezvous_.post(request.peer, piece); });
-  peers_[request.peer].rendezvous_receives.push_back(entry);
+  for_each_piece(receive.data, piece_size(is_staged),
+                 [&](Output piece) { rendezvous_[size_class].post(request.peer, piece); });
+  under_way.push_back(entry);
   const Header clearing{.kind = Kind::clear_to_send, .number = request.header.number, .is_staged = is_staged ? 1U : 0U};
   control_.send(request.peer, encode_message(clearing));
 }
@@ -364,17 +389,15 @@ void PointToPoint::release_received_sends() {
   for (const auto& [key, send] : sends_) {
     if (send.has_receipt) peers.insert(send.peer);
   }
-  for (const int peer : peers) {
-    rendezvous_.close(peer);
-    advance_rendezvous(peer);
-  }
+  for (const int peer : peers) close_rendezvous(peer);
 }
 
 void PointToPoint::remind_peers() {
   for (auto& [rank, peer] : peers_) {
     const auto send = sends_.lower_bound({rank, 0});
-    const bool is_awaited =
-        posted_.has(rank) || !peer.rendezvous_receives.empty() || (send != sends_.end() && send->second.peer == rank);
+    const bool is_awaited = posted_.has(rank) || !peer.queues[kSmall].receives.empty() ||
+                            !peer.queues[kLarge].receives.empty() ||
+                            (send != sends_.end() && send->second.peer == rank);
     if (is_awaited) reminder_timer_.fire_by(transport_.awake() + kReceiveReminder);
     if (!std::exchange(peer.has_spoken, false) && is_awaited) control_.remind(rank);
   }
@@ -384,7 +407,7 @@ void PointToPoint::close() { control_.close_all(); }
 
 // The control streams stay open until close(), so that receipts which are on their way still arrive.
 void PointToPoint::stop(const Error& error) {
-  rendezvous_.close_all();
+  for (Channels& rendezvous : rendezvous_) rendezvous.close_all();
   for (const auto& [rank, peer] : std::exchange(peers_, {})) {
     for (const Receipt& receipt : peer.receipts) receipt.completion.finish(std::nullopt, rank);
   }

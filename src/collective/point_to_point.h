@@ -130,17 +130,26 @@ class PointToPoint {
   using Sends = std::map<std::pair<int, uint64_t>, Send>;  // By destination and number.
   using Receives = std::map<Ticket, Receive>;
 
-  /// Each queue is in the order of its stream.
+  /// Small messages have a rendezvous stream of their own, so that they never wait behind a large one.
+  static constexpr size_t kSmall = 0;
+  static constexpr size_t kLarge = 1;
+
+  /// Each is in the order of one rendezvous stream.
+  struct Queues {
+    bool is_idle() const { return receives.empty() && cleared_sends.empty() && sends.empty(); }
+
+    std::deque<Receives::iterator> receives;
+    std::deque<uint64_t> cleared_sends;  // The first lacks some of its data.
+    std::deque<uint64_t> sends;
+  };
+
   struct Peer {
     bool is_idle() const {
-      return rendezvous_receives.empty() && early_receives.empty() && cleared_sends.empty() &&
-             rendezvous_sends.empty() && receipts.empty();
+      return queues[kSmall].is_idle() && queues[kLarge].is_idle() && early_receives.empty() && receipts.empty();
     }
 
-    std::deque<Receives::iterator> rendezvous_receives;
+    std::array<Queues, 2> queues;
     std::deque<Receives::iterator> early_receives;  // Each has its message, and waits for its staging.
-    std::deque<uint64_t> cleared_sends;             // The first lacks some of its data.
-    std::deque<uint64_t> rendezvous_sends;
     std::deque<Receipt> receipts;
     /// The requests with data that may be under way. Each has the control stream's count after it, and its size.
     std::deque<std::pair<uint64_t, size_t>> urgent;
@@ -159,9 +168,12 @@ class PointToPoint {
   void open(int peer);
   void listen_to(int source);
   void read_control(int peer);
-  void advance_rendezvous(int peer);
+  static size_t class_of(size_t size);
+  Channels make_rendezvous(size_t size_class);
+  void advance_rendezvous(int peer, size_t size_class);
+  void close_rendezvous(int peer);
   void on_clear_to_send(const Header& header, Send& send);
-  void send_cleared(int peer);
+  void send_cleared(int peer, size_t size_class);
   void on_request(Request request);
   Request take_unmatched(Ticket ticket);
   Receives::iterator unmatched_receive(uint64_t id);
@@ -204,7 +216,7 @@ class PointToPoint {
   Backlog& backlog_;
   std::function<void()> on_change_;
   Channels control_;
-  Channels rendezvous_;
+  std::array<Channels, 2> rendezvous_;
   DeadlineTimer timer_;
   DeadlineTimer reminder_timer_;
   LastCalls last_calls_;

@@ -20,11 +20,12 @@ constexpr Duration kTimeToConfirm = std::chrono::seconds(2);
 
 void PointToPoint::on_departure(int rank) {
   guarded([&] {
-    for (Channels* channels : {&control_, &rendezvous_}) channels->close(rank);
+    control_.close(rank);
     finish_receives(rank);
-    advance_rendezvous(rank);
+    close_rendezvous(rank);
+    const Peer& peer = peers_[rank];
     std::deque<Ticket> matched;
-    for (const auto* queue : {&peers_[rank].rendezvous_receives, &peers_[rank].early_receives}) {
+    for (const auto* queue : {&peer.queues[kSmall].receives, &peer.queues[kLarge].receives, &peer.early_receives}) {
       for (const Receives::iterator receive : *queue) matched.push_back(receive->first);
     }
     peers_.erase(rank);

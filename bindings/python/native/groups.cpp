@@ -295,7 +295,7 @@ py::object all_gather(const ClosableGroup& self, py::handle input, py::handle ou
 py::object gather(const ClosableGroup& self, py::handle input, py::handle outputs, int root, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const auto to = self.rank() == root ? blocks(loan, &Loan::output, outputs, self.size()) : std::vector<Output>();
-    return [&, to, from = loan.input(input), type = loan.stated_type()](Group& group) {
+    return [&, to, from = loan.input(input), type = loan.stated_type_of_last()](Group& group) {
       return group.gather(from, to, root, type);
     };
   });
@@ -304,7 +304,7 @@ py::object gather(const ClosableGroup& self, py::handle input, py::handle output
 py::object scatter(const ClosableGroup& self, py::handle inputs, py::handle output, int root, bool wait) {
   return self.run(wait, [&](Loan& loan) {
     const auto from = self.rank() == root ? blocks(loan, &Loan::input, inputs, self.size()) : std::vector<Input>();
-    return [&, from, to = loan.output(output), type = loan.stated_type()](Group& group) {
+    return [&, from, to = loan.output(output), type = loan.stated_type_of_last()](Group& group) {
       return group.scatter(from, to, root, type);
     };
   });

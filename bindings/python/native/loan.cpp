@@ -152,6 +152,11 @@ ElementType Loan::stated_type() const {
   return stated;
 }
 
+ElementType Loan::stated_type_of_last() const {
+  const ElementType of_all = stated_type();
+  return is_plain_bytes(*views_.back()) ? ElementType() : of_all;
+}
+
 // Releasing a buffer can run any Python code, so these two first take the views out of its reach.
 void Loan::give_back() { const std::list<View> views = std::exchange(views_, {}); }
 

@@ -33,6 +33,8 @@ class Loan {
   size_t elements_of_last() const;
   /// The element type to state in a call that only moves bytes. It is plain bytes only if all buffers are.
   ElementType stated_type() const;
+  /// The same for a call in which only the last buffer is passed on every rank.
+  ElementType stated_type_of_last() const;
   /// Ends the loan at once.
   void give_back();
 

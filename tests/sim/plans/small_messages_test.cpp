@@ -64,6 +64,21 @@ TEST(SmallMessages, OfManyRanksLeaveANeighbourItsShare) {
   }
 }
 
+TEST(SmallMessages, ThatAreHeldBackDoNotWaitBehindALargeOne) {
+  Cluster cluster(kSlowLink);
+  const Cluster::Job job = cluster.add_job({cluster.add_machine(), cluster.add_machine()});
+  cluster.time_barrier(job);
+  std::deque<std::vector<std::byte>> buffers;
+  std::vector<size_t> ended;
+  for (const size_t size : {20'000'000, 20'000, 20'000, 8}) {
+    const Input data = buffers.emplace_back(size);
+    pass_message(cluster, job, 1, data, buffers.emplace_back(size), [&, size] { ended.push_back(size); });
+  }
+  cluster.pass(200ms);
+  EXPECT_THAT(ended, testing::ElementsAre(20'000, 20'000, 8));
+  cluster.pass(5s);
+}
+
 TEST(SmallMessages, EndInOrderThoughSomeWaitForTheirReceives) {
   Cluster cluster(kSlowLink);
   const Cluster::Job job = cluster.add_job({cluster.add_machine(), cluster.add_machine()});
@@ -73,7 +88,7 @@ TEST(SmallMessages, EndInOrderThoughSomeWaitForTheirReceives) {
   std::vector<Numbers> received(sent.size());
   size_t ended = 0;
   for (size_t index = 0; index < sent.size(); ++index) {
-    sent[index] = pattern(static_cast<int>(index), 1 + random.below(random.chance(0.5) ? 8192 : 16));
+    sent[index] = pattern(static_cast<int>(index), random.below(random.chance(0.5) ? 8192 : 4));
     received[index].resize(sent[index].size());
     pass_message(cluster, job, 1, bytes(sent[index]), bytes(received[index]),
                  [&, index] { EXPECT_EQ(index, ended++); });

@@ -168,6 +168,16 @@ def test_an_array_of_uint8_has_a_type(groups, own):
         on_all(groups, lambda group: group.broadcast(own if group.rank == 1 else np.full(4, -1, "i1"), 0))
 
 
+def test_the_roots_array_may_gather_and_scatter_plain_bytes(groups):
+    def gather_and_scatter(group):
+        whole, part = np.zeros(RANKS, "u1") if group.rank == 0 else None, bytearray(1)
+        group.gather(bytes([group.rank + 1]), whole, 0)
+        group.scatter(whole, part, 0)
+        return part[0]
+
+    assert on_all(groups, gather_and_scatter) == [1, 2, 3]
+
+
 def test_an_array_that_is_cast_to_bytes_has_no_type(groups):
     arrays = [np.ones(2, "f4") for _ in range(RANKS)]
     views = [arrays[0], arrays[1].data.cast("B"), arrays[2].view("u1").data.cast("c")]
