@@ -24,7 +24,7 @@ void check(bool succeeded, const std::string& path) {
 // A network file system reports a file that another host has removed as stale.
 bool is_missing() { return errno == ENOENT || errno == ESTALE; }
 
-Descriptor open_folder(const std::string& path) {
+Descriptor open_shared_folder(const std::string& path) {
   Descriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   check(static_cast<bool>(folder), path);
   return folder;
@@ -49,8 +49,8 @@ void write_and_sync(const Descriptor& target, size_t offset, std::string_view te
 // The folder above is not created, since each host would make its own if the shared file system were not mounted.
 void UncachedFiles::make_folder(const std::string& folder) {
   check(mkdir(folder.c_str(), ACCESSPERMS) == 0 || errno == EEXIST, folder);
-  const Descriptor above = open_folder(std::filesystem::path(folder).parent_path());
-  inherit_modes(open_folder(folder), above, 0555);
+  const Descriptor above = open_shared_folder(std::filesystem::path(folder).parent_path());
+  inherit_modes(open_shared_folder(folder), above, 0555);
   check(sync_folder(above), folder);
 }
 
@@ -67,7 +67,7 @@ bool UncachedFiles::create(const std::string& file, std::string_view text) {
   const Descriptor target(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, DEFFILEMODE));
   if (!target && errno == EEXIST) return false;
   check(static_cast<bool>(target), file);
-  const Descriptor folder = open_folder(std::filesystem::path(file).parent_path());
+  const Descriptor folder = open_shared_folder(std::filesystem::path(file).parent_path());
   inherit_modes(target, folder, 0444);
   write_and_sync(target, 0, text, file);
   check(sync_folder(folder), file);
