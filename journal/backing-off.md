@@ -51,7 +51,7 @@ On real sockets, one run each on shared cores, and three by turns on quiet ones 
 | Packets a second, 20 s after a cut of 2 s | 14,000 | 170 to 800 | 185 |
 | Six jobs of 50, with three hosts limited both ways | None in 40 s | 60 to 70 s | 18 to 24 s, against an aim of 15 |
 | 1,024 ranks on eight cores | 22 to 36 s | | 13 to 19 s |
-| Packets a second toward an idle rank of 50 | 119 | | 7.7 |
+| Packets a second toward an idle rank of 50 | 119 | | 9.3 |
 | 512 diallers of a busy rank | 135 to 163 fail | | All in 12.5 s |
 
 After those runs, a cookie was given 4 to 8 s in place of 2 to 4, and a new cookie stopped resetting the handshake's patience. The six jobs then took 10, 18 and 24 s on shared cores.
