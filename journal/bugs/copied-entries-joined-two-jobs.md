@@ -24,6 +24,9 @@ The launch's key came from the user's key and a nonce, and the nonce came throug
 Every entry after the first carries a MAC over its meeting, round and rank. Ranks refuse each other if their stores' ports differ. A rank's address for the store must be one of the store's host, or that host's rank must answer there.
 A subgroup keeps its job's nonce, whatever the store says.
 
+A tester found two healthy jobs that this first refused. A first host that only dials out is now known by the address that its dials show, and only addresses of the store's family count as its public ones
+(`torch/first-host-that-only-dials-out-is-refused`, `test_only_its_own_family_*`).
+
 ## Cost
 
 A store that is forwarded to another port is refused, and so is one behind a private proxy that passes no UDP, if its own host's rank does not use that proxy. Both errors give the cure.

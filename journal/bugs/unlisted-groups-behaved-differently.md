@@ -13,6 +13,7 @@ If it was made before the default group, later subgroups inherited its options a
 ## Cause
 
 The group was in none of PyTorch's tables, and one function of the backend knew a second list. It also passed for the default group while there was none, and its carrier and endpoint were named by the meeting alone.
+Threads that made their first groups at once could also load the extension twice, which a lock now prevents.
 
 ## Fix
 

@@ -7,6 +7,7 @@ import dataclasses
 import functools
 import hashlib
 import socket
+import threading
 import time
 import warnings
 import weakref
@@ -69,6 +70,7 @@ class _Job:
 
 
 _job = _Job()
+_loading = threading.RLock()  # Threads may make their first groups at once.
 
 
 def _describe(job_ranks: list[int]) -> str:
@@ -135,17 +137,18 @@ def _split(options: Options) -> tuple[str, str, str | None, dict[str, str], dict
 
 
 def _load() -> Any:
-    native = extension.load()
-    exiting.leave_with_this_worker(native)
-    interrupts.watch()
-    held_signals.install()
-    loop_signals.install()
-    callbacks.install()
-    objects.install()
-    failed_calls.install()
-    shims.install()
-    wrappers.install()
-    untraced.install()
+    with _loading:
+        native = extension.load()
+        exiting.leave_with_this_worker(native)
+        interrupts.watch()
+        held_signals.install()
+        loop_signals.install()
+        callbacks.install()
+        objects.install()
+        failed_calls.install()
+        shims.install()
+        wrappers.install()
+        untraced.install()
     return native
 
 
@@ -191,8 +194,8 @@ def continue_job() -> None:
 def join_running(member: str, name: str, nonce: str, timeout: float, options: Options) -> Any:
     """Returns the carrier of a newcomer's backend, once the group that has this member has grown."""
     job = _job_for(False, options)
-    key_file, interface, job.public, settings, group_settings = _split(options)
     native = _load()
+    key_file, interface, job.public, settings, group_settings = _split(options)
     job.warn_once(job.keys.warning(key_file))
     offer, member = network.approach(interface, member, job.warn_once)
     endpoint = _lone_endpoint(job.keys.derive(key_file, nonce), offer, settings)
@@ -213,9 +216,8 @@ def join_standalone(request: Any, options: Options) -> tuple[Any, list[int | Non
 def _join(request: Any, options: Options, job: _Job) -> tuple[Any, list[Any]]:
     is_subgroup = bool(request.global_ranks_in_group)
     options = options.over(job.options)
-    key_file, interface, public, settings, group_settings = _split(options)
-
     native = _load()
+    key_file, interface, public, settings, group_settings = _split(options)
     rank, timeout = request.group_rank, request.timeout.total_seconds()
     job_ranks = list(request.global_ranks_in_group or range(request.group_size))
     key_offer = job.keys.offer(key_file, is_first=rank == 0)
@@ -274,8 +276,8 @@ def _join(request: Any, options: Options, job: _Job) -> tuple[Any, list[Any]]:
         silence = min(native.silence_in(group_settings), timeout)
         with _leaving_the_store_to_read(rank):
             same_store.check_ports(places)
-            publics = public_addresses.find(endpoint, own, places, exchange, silence)
-            same_store.check_hosts(endpoint, own, places, publics, exchange, silence)
+            publics, hubs_sources = public_addresses.find(endpoint, own, places, exchange, silence)
+            same_store.check_hosts(endpoint, own, places, publics, hubs_sources, exchange, silence)
     job.public = publics[rank] or job.public
     members = [network.member(place.addresses(own), outside) for place, outside in zip(places, publics, strict=True)]
     # One of the first two ranks is right, unless both are claimed twice.

@@ -55,17 +55,18 @@ def machine() -> str:
 
 def find(
     endpoint: Any, own: Place, places: list[Place], exchange: Callable[[Any], list[Any]], silence: float
-) -> list[str | None]:
-    """Returns each rank's public address, if it has one."""
+) -> tuple[list[str | None], list[str]]:
+    """Returns each rank's public address, if it has one. It adds where the hub dials from, if that only dials out."""
     first_on = {place.host_key(): place for place in reversed(places)}
     leaders = [place for place in places if first_on[place.host_key()] is place]
     public = {leader.name: leader.public for leader in leaders}
     if len(leaders) == 1 or all(public.values()):
-        return [place.public for place in places]
+        return [place.public for place in places], []
     hub = next((leader for leader in leaders if leader.store_hosts), leaders[0])
 
     distant = []
-    for place, (reached, seen) in _search_for(hub, endpoint, own, places, leaders, exchange, silence):
+    found, hubs_sources = _search_for(hub, endpoint, own, places, leaders, exchange, silence)
+    for place, (reached, seen) in found:
         if reached or seen:
             distant.append(place)
             public[hub.name] = public[hub.name] or reached
@@ -78,7 +79,7 @@ def find(
             mirrors.append((address, hub))
         seen_as = _ask_any(endpoint, mirrors) if own.name in unseen else None
         public |= {place.name: seen for place, seen in zip(places, exchange(seen_as), strict=True) if seen}
-    return [public[first_on[place.host_key()].name] for place in places]
+    return [public[first_on[place.host_key()].name] for place in places], hubs_sources
 
 
 def _search_for(
@@ -89,8 +90,8 @@ def _search_for(
     leaders: list[Place],
     exchange: Callable[[Any], list[Any]],
     silence: float,
-) -> list[tuple[Place, list[str | None]]]:
-    """Returns what _ask_the_hub() has given each leader that has found it.
+) -> tuple[list[tuple[Place, list[str | None]]], list[str]]:
+    """Returns what _ask_the_hub() has given each leader that has found it, and where the others have seen its dials.
 
     No answer may mean a pause or a cut, so the rest try again. That ends if the hub shows that it can only dial out.
     """
@@ -100,14 +101,16 @@ def _search_for(
         mine: Any = None
         if own == hub:
             is_late = rounds > 0 and time.monotonic() - began > silence
-            mine = [each.rank for each in missing[:_MAX_OTHERS] if rounds and _answers(endpoint, own, each)], is_late
+            dialled = missing[:_MAX_OTHERS] if rounds else []
+            mine = [(each.rank, seen) for each in dialled if (seen := _seen_by(endpoint, own, each))], is_late
         elif own in missing:
             mine = _ask_the_hub(endpoint, own, hub)
         answers = {place.rank: answer for place, answer in zip(places, exchange(mine), strict=True)}
         found += [(each, answers[each.rank]) for each in missing if answers[each.rank]]
         missing, (reaches, is_late) = [each for each in missing if not answers[each.rank]], answers[hub.rank]
-        if not missing or any(each.rank in reaches for each in missing):
-            return sorted(found)
+        sources = [seen for rank, seen in reaches if not answers[rank]]
+        if sources or not missing:
+            return sorted(found), sources
         if is_late:
             first, second = (f"rank {each.rank} at {each.addresses(each)[0]}" for each in (missing[0], hub))
             raise DistBackendError(
@@ -129,9 +132,10 @@ def _ask_the_hub(endpoint: Any, own: Place, hub: Place) -> list[str | None] | No
     return None
 
 
-def _answers(endpoint: Any, own: Place, other: Place) -> bool:
+def _seen_by(endpoint: Any, own: Place, other: Place) -> str | None:
     outside = [network.with_port(other.public, other.port)] if other.public else []
-    return bool(endpoint.locate(other.name, other.addresses(own) + outside, _TIME_FOR_ANOTHER))
+    found = endpoint.locate(other.name, other.addresses(own) + outside, _TIME_FOR_ANOTHER)
+    return network.host_in(found[1]) if found else None
 
 
 def _ask_any(endpoint: Any, mirrors: Iterable[tuple[str, Place]]) -> str | None:

@@ -28,6 +28,7 @@ def check_hosts(
     own: Place,
     places: list[Place],
     publics: list[str | None],
+    hubs_sources: list[str],
     exchange: Callable[[Any], list[Any]],
     patience: float,
 ) -> None:
@@ -35,7 +36,7 @@ def check_hosts(
     hub, public = next((pair for pair in zip(places, publics, strict=True) if pair[0].store_hosts), (None, None))
     if hub is None:
         return
-    known = [*hub.store_hosts, *([public] if public else [])]
+    known = [*hub.store_hosts, *hubs_sources, *([public] if public else [])]
     doubtful = [place for place in places if place.store and not network.is_among(place.store, known)]
     if not doubtful:
         return
@@ -52,7 +53,8 @@ def check_hosts(
 def _ways_to(hub: Place, known: list[str], own: Place) -> list[str]:
     """A cloud's host does not know its public address, and often only the store's port is open there."""
     assert own.store
-    may_be_its_public = not network.is_private(own.store) and all(map(network.is_private, known))
+    of_its_family = [host for host in known if network.kind_of(host) == network.kind_of(own.store)]
+    may_be_its_public = not network.is_private(own.store) and all(map(network.is_private, of_its_family))
     return [network.with_port(own.store, hub.port), *(hub.addresses(own) if may_be_its_public else [])]
 
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import dataclasses
 import functools
+import threading
 import weakref
 from collections.abc import Callable, Iterator, MutableMapping, Sequence
 from typing import Any
@@ -27,10 +28,12 @@ class _Entry:
 
 
 _entries: weakref.WeakKeyDictionary[Any, _Entry] = weakref.WeakKeyDictionary()
+_installing = threading.RLock()
 
 
 def add(group: Any, store: Any, global_ranks: Sequence[int | None]) -> None:
-    _install()
+    with _installing:
+        _install()
     _entries[group] = _Entry(store, global_ranks)
     c10d._register_process_group(group.group_name, group)  # It keeps only a weak reference.
     weakref.finalize(group, c10d._unregister_process_group, group.group_name).atexit = False

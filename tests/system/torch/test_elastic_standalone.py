@@ -3,6 +3,7 @@
 import gc
 import os
 import signal
+import sys
 import threading
 import time
 import weakref
@@ -149,6 +150,7 @@ def test_later_groups_do_not_inherit_its_options():
 
 
 def be_ranks_in_threads():
+    sys.setswitchinterval(1e-5)  # They also load the backend together.
     store = dist.HashStore()
 
     def total(rank):

@@ -13,7 +13,8 @@ import ranks
 import taketurns_torch
 import torch
 import torch.distributed as dist
-from taketurns_torch import Options, claims
+from taketurns_torch import Options, claims, same_store
+from taketurns_torch.public_addresses import Place
 from taketurns_torch.rendezvous import Rendezvous
 from test_networks import UNSHARE, shell
 
@@ -77,6 +78,13 @@ MAY_BE_THE_FIRST_HOSTS = pytest.param("198.18.0.2", marks=pytest.mark.xfail(stri
 @pytest.mark.parametrize("second_store", ["192.168.0.2", MAY_BE_THE_FIRST_HOSTS])
 def test_jobs_with_one_port_on_two_hosts_stay_apart(second_store):
     subprocess.run([*UNSHARE, *ranks.command(run_on_two_hosts, second_store)], env=ranks.environment(), check=True)
+
+
+@pytest.mark.parametrize("other, may_be_its_public", [("2001:db8::1", True), ("203.0.113.7", False)])
+def test_only_its_own_family_shows_that_an_address_is_not_a_hosts_public_one(other, may_be_its_public):
+    hub = Place(0, "hub", "first", "10.0.0.1", 7000, [], None, "10.0.0.1", 29500, ["10.0.0.1", other])
+    own = Place(1, "own", "second", "10.0.0.2", 7000, [], None, "198.51.100.7", 29500, [])
+    assert ("10.0.0.1:7000" in same_store._ways_to(hub, hub.store_hosts, own)) == may_be_its_public
 
 
 @pytest.mark.parametrize("has_the_key", [True, False])
