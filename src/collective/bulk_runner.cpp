@@ -1,6 +1,7 @@
 #include "collective/bulk_runner.h"
 
 #include <algorithm>
+#include <set>
 
 namespace taketurns::collective {
 namespace {
@@ -17,6 +18,8 @@ constexpr size_t kCopiesWorthALane = 32;
 /// What a peer sends before its buffers are posted must be copied once more. Through shared memory there is no long
 /// round trip to cover, so a peer that calls first sends only enough to start the pipeline.
 constexpr Bytes kSharedMemoryWindow{kChunkSize};
+/// The streams that a call opens share this, since all their senders may call before this rank does.
+constexpr Bytes kWindowsInAll{64 << 20};
 
 }  // namespace
 
@@ -36,7 +39,13 @@ BulkRunner::BulkRunner(Environment& environment, const Roster& roster, std::stri
 
 void BulkRunner::start(BulkRun& run, bool may_be_patient) {
   run.is_patient_ = may_be_patient && run.timer_ == nullptr && run.budget_ == BulkPlan::kNoBudget;
-  channels_.set_window(ReceiverOptions().window * static_cast<double>(run.topology_.crossing().window_factor()));
+  std::set<int> senders;
+  for (const BulkStep& step : run.steps_) {
+    if (step.kind == Kind::receive) senders.insert(step.peer);
+  }
+  const Bytes share = kWindowsInAll * (1 / static_cast<double>(std::max<size_t>(senders.size(), 1)));
+  channels_.set_window(std::clamp(share, Bytes(kChunkSize), ReceiverOptions().window) *
+                       static_cast<double>(run.topology_.crossing().window_factor()));
   runs_.push_back(&run);
   wanting_.push_back(&run);
   if (!run.flows_.empty()) {
