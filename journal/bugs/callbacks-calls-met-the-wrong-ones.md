@@ -18,7 +18,7 @@ A callback runs at another moment on each rank, and its place ordered only the c
 
 ## Fix
 
-- A collective says whether it comes from another thread than the last one did. If it has waited for a callback on either of two ranks, they must agree in that, or the group fails before any data is taken. `callbacks_keep_their_calls` turns that off.
+- A collective says how many other threads have made one since its own did. If it has waited for a callback on either of two ranks, they must agree in that, or the group fails before any data is taken. `callbacks_keep_their_calls` turns that off.
 - A callback's message fails the group if a later call of its caller's, with that peer, tag and direction, has overtaken it.
 - A callback must name a group that it opens, or state a generation.
 
@@ -35,6 +35,7 @@ Other cures were tried or worked out:
 
 - The overtaking message can be received before the callback runs and fails the group. Until then, the history is that of a right program whose callback sends nothing.
 - A callback with no place is one more of the program's threads, and so is a thread that it hands a call to, if the caller too calls only after the callback has returned. Nothing tells that from two threads which are meant to call in that order.
+- Two threads that both make their first collective in the group look alike too.
 
 ## Cost
 

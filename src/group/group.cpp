@@ -79,12 +79,16 @@ Communicator::Callbacks recording_in(const std::shared_ptr<GroupState>& group) {
               }};
 }
 
-/// Returns whether another thread made the last call. The system gives a new thread the id of one that has ended.
-bool note_caller(GroupState& group) {
+/// Returns how many other threads have made a collective since this one did, or the most that are remembered.
+uint32_t note_caller(GroupState& group) {
   static std::atomic<uint64_t> threads = 0;
-  thread_local const uint64_t own = ++threads;
-  const uint64_t last = group.last_caller.exchange(own);
-  return last != 0 && last != own;
+  thread_local const uint64_t own = ++threads;  // The system gives a new thread the id of one that has ended.
+  const std::lock_guard lock(group.mutex);
+  auto& callers = group.last_callers;
+  const auto last = callers[0] == 0 ? callers.begin() : std::find(callers.begin(), callers.end() - 1, own);
+  *last = own;
+  std::rotate(callers.begin(), last, last + 1);
+  return static_cast<uint32_t>(last - callers.begin());
 }
 
 template <class Block>
@@ -208,7 +212,7 @@ class Group::Implementation {
     plan.call.label = Places::label(*group_);
     plan.call.is_from_callback = Places::is_in_a_callback() ? 1 : 0;
     if (plan.call.is_from_callback == 0 && !first_options.callbacks_keep_their_calls)
-      plan.call.has_changed_thread = note_caller(*group_) ? 1 : 0;
+      plan.call.thread = note_caller(*group_);
     return start(Kind::collective, [shared = std::make_shared<Plan>(std::move(plan)), place = Places::current(*group_)](
                                        Communicator& communicator, Completion completion) {
       communicator.submit(std::move(*shared), std::move(completion), place);

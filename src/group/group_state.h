@@ -20,7 +20,6 @@ struct GroupState {
   const std::weak_ptr<GroupEndpoint::State> endpoint;  // It outlives every operation that has not ended.
   std::atomic<CallOrder::Id> last_id = CallOrder::kEnd;
   std::atomic<size_t> operations_not_done = 0;
-  std::atomic<uint64_t> last_caller = 0;  // The number of the thread that made the last collective outside callbacks.
 
   // These are used only with the endpoint locked.
   bool is_open = false;
@@ -28,8 +27,9 @@ struct GroupState {
   std::vector<std::function<void(Communicator&)>> posted_before_joining;
   std::weak_ptr<Operation::State> last_ended_collective;
 
-  std::mutex mutex;  // It guards the rest.
-  Label label{};     // For calls outside callbacks.
+  std::mutex mutex;                         // It guards the rest.
+  Label label{};                            // For calls outside callbacks.
+  std::array<uint64_t, 32> last_callers{};  // The threads that have made collectives outside callbacks, latest first.
   std::optional<Error> error;
   std::map<int, Error> deaths;
   std::set<int> departed;

@@ -15,7 +15,7 @@ std::string describe(const Label& label) {
 }
 
 bool differ_in_thread(const Signature& own, const Signature& other) {
-  return (own.was_held != 0 || other.was_held != 0) && own.has_changed_thread != other.has_changed_thread;
+  return (own.was_held != 0 || other.was_held != 0) && own.thread != other.thread;
 }
 
 }  // namespace
@@ -60,12 +60,10 @@ std::string describe_mismatch(const Signature& own, const Signature& other, cons
                        is_own ? peer : self, kRule);
   }
   if (differ_in_thread(own, other)) {
-    const bool is_own = own.has_changed_thread != 0;
     return fmt::format(
-        "{} called {} on another thread than its last collective, but {} did not, and a callback was pending. A "
-        "callback must "
-        "make its collectives on its own thread. If all do, set callbacks_keep_their_calls",
-        is_own ? self : peer, call, is_own ? peer : self);
+        "{} called {} on another thread than {} did, while a callback was pending. A callback must make its "
+        "collectives on its own thread. If all do, set callbacks_keep_their_calls",
+        self, call, peer);
   }
   // The labels come first, since ranks that are told of the failure get only its beginning.
   if (own.label != other.label)

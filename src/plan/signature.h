@@ -44,7 +44,7 @@ struct Signature {
   /// A call that has waited for a callback may have overtaken one which that handed to another thread. If it did not on
   /// all ranks, it meets a call from that thread.
   uint32_t was_held = 0;
-  uint32_t has_changed_thread = 0;
+  uint32_t thread = 0;  // How many others have made a collective since the calling one did.
 };
 static_assert(std::has_unique_object_representations_v<Signature>);
 

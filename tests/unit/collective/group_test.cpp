@@ -365,7 +365,7 @@ TEST_P(Mismatch, OfTypesShowsThroughRanksThatStateNone) {
     const std::array<ElementType, 4> types{DataType::float64, {}, DataType::int64, {}};
     expect_all_fail(
         job.start([&](Group& group, int rank) { return group.broadcast(bytes(data[rank]), 0, types[rank]); }),
-        ErrorCode::incompatible, "64");
+        ErrorCode::incompatible, "t64");
   }
 }
 

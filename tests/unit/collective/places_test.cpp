@@ -47,10 +47,14 @@ TEST_F(NamedGroups, ACollectiveThatACallbackHandsOnNeverMeetsAnother) {
   std::vector<Numbers> handed{{10}, {10}};
   const auto sum = [&](int rank, Numbers& numbers) { return group(rank).all_reduce(bytes(numbers), DataType::int32); };
   const auto hand_on = [&](int rank) { std::async(std::launch::async, [&] { sum(rank, handed[rank]); }).get(); };
-  const Operation late = group(0).barrier();
+  meet();
+  const auto barrier_of_third_thread = [&](int rank) {
+    return std::async(std::launch::async, [&] { return group(rank).barrier(); }).get();
+  };
+  const Operation late = barrier_of_third_thread(0);
   late.on_done([&] { hand_on(0); });
   const Operation overtaking = sum(0, data[0]);
-  const Operation early = group(1).barrier();
+  const Operation early = barrier_of_third_thread(1);
   early.wait();
   early.on_done([&] { hand_on(1); });
   for (const Operation& each : {overtaking, sum(1, data[1])})
