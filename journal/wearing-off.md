@@ -33,6 +33,20 @@ One expected failure, `Ports.OpenBug*`, went from twelve dead paths to six.
 | Never | 3.5% | |
 | It does, but competes again if 0.25 or 0.15 of the buffer refills | 5.4%, 3.6% | |
 
+### The law with these cures
+
+These are of seeds that no tuning used, from just before [the last fix](bugs/small-bursts-made-a-large-one-flood.md).
+
+| Late bursts | Now | fed8bf37 |
+| --- | --- | --- |
+| Clusters 4000 to 4013 | 98, with 0.6% lost | 354, with 1.5% |
+| `policer`, 4000 to 4011, and then 4012 to 4071 | 23, and 23 | 8, and about 31 |
+| `vm-unlike-jobs`, the same | 53, and about 250 | 25, and about 290 |
+| `true-tcp`, 4000 to 4011 | 8 | 8 |
+
+On the 12 seeds, the gate failed those two rows for late bursts, and `crowd`, `policer` and `queues-vm` for speed. The commit before the cures had as many late there, and the 60 further seeds passed.
+**`crowd` is slower than in fed8bf37 on most sets of seeds, by 0.01 to 0.1, and `policer` by about 0.03.** Both were before the cures too. The mean slowdown of all rows is 1.164, for 1.162.
+
 ## All that is learned
 
 "Sending" is time with data and timings, of which each counts for at most a round trip.
