@@ -1,7 +1,7 @@
 # A handler waits for pending calls, or is put off
 
 [Moving a collective to copies](detours-for-collectives.md) let a handler run beside it. The handler then saw part of a gather, lost its writes, and could free the memory to which the call came back.
-Each cure had been another rule. So a handler now runs only while no collective or send is pending, and no callback is running.
+Each cure had been another rule. So a handler now runs only while no collective is pending, and no callback is running.
 
 ## Options
 
@@ -33,5 +33,5 @@ collective, which would have waited anyway. If an asynchronous one passes it, it
 ## Wrong guesses
 
 - The deletion was to shrink the backend. The detours of collectives were about 200 lines there, and putting off took as many. The library lost the rest.
-- A pending send seemed to be the program's own business. But a handler cannot know that one is pending.
+- Waiting for pending sends too seemed safe, and [hung a right program](bugs/handler-spoiled-a-pending-send.md).
 - A tester found eight faults in the first version, most of them [in the putting off itself](bugs/putting-handlers-off-broke-right-programs.md).

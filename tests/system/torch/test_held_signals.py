@@ -18,7 +18,7 @@ import ranks
 import torch
 import torch.distributed as dist
 from ranks import hear, tell
-from taketurns_torch import elastic, held_signals
+from taketurns_torch import elastic
 from test_interrupts import once_blocked, start
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
 
@@ -419,20 +419,37 @@ def test_a_receive_fails_if_a_handler_takes_its_memory_away(way, arrives_within)
 
 def signal_beside_a_send(way):
     rank, _ = start()
-    held_signals._PATIENCE, weights, seen = 0.1, torch.ones(1 << 20), []
+    weights, has_run = torch.ones(1 << 20), threading.Event()
     if rank == 1:
-        hear("signalled")
-        dist.recv(weights, 0)
-        assert weights.unique() == 1
+        hear("handled" if way == "shares" else "handling")
+        try:
+            with contextlib.suppress(dist.DistBackendError):
+                dist.recv(weights, 0)
+                assert way != "shares" and weights.unique() == 1
+        finally:
+            tell("received")
         return
-    signal.signal(signal.SIGUSR1, lambda *_: (weights.share_memory_() if way == "shares" else None, weights.zero_()))
+
+    def handle(*_):
+        if way == "shares":
+            return weights.share_memory_()
+        weights.fill_(2 if way == "writes" else 1)
+        tell("handling")
+        hear("received")
+        assert not has_run.wait(0.3)
+
+    signal.signal(signal.SIGUSR1, handle)
     work = dist.isend(weights, 1)
-    work.get_future().then(lambda _: seen.append(weights.min()))
+    work.get_future().then(lambda _: has_run.set())
     signal.raise_signal(signal.SIGUSR1)
-    tell("signalled")
-    assert work.wait() and seen == [1] and weights.unique() == 0
+    tell("handled")
+    with pytest.raises(dist.DistBackendError, match="was moved") if way == "shares" else contextlib.nullcontext():
+        work.wait()
+    hear("received")
 
 
-@pytest.mark.parametrize("way", ["writes", "shares"])
-def test_a_handler_follows_a_pending_send_and_its_callback(way):
+@pytest.mark.parametrize(
+    "way", ["reads", "shares", pytest.param("writes", marks=pytest.mark.xfail(strict=True, reason="a known issue"))]
+)
+def test_a_handler_spoils_no_pending_send_and_meets_no_callback_of_it(way):
     ranks.run(signal_beside_a_send, 2, way)

@@ -29,8 +29,8 @@ struct Holds {
 
 /// A task that has ended gets its result now, or else it could while the handlers run.
 bool is_in_the_way(Task& task) {
-  if (!task.has_ended()) return !task.is_receive() && (task.has_future() || !task.buffers().uses().empty());
-  if (task.is_receive() && task.is_held()) return false;
+  if (!task.has_ended()) return task.is_collective() && (task.has_future() || !task.buffers().uses().empty());
+  if (!task.is_collective() && task.is_held()) return false;
   task.write_back();
   return task.has_future() && !task.is_held() && !task.is_finished();
 }
@@ -59,7 +59,7 @@ bool Hold::is_ready_within(Duration limit) {
     obstacle_.reset();
     find_obstacle(false);
     // A late rank may need what the callback of a receive does, so those are held last.
-    const bool are_receives_held = !obstacle_ && secure_receives();
+    const bool are_receives_held = !obstacle_ && secure_messages();
     find_obstacle(true);
     // A callback may have started a call in a group that has been looked at, and returned since.
     if (are_receives_held && !obstacle_ && !is_any_beginning && calls == holds.new_calls) break;
@@ -79,31 +79,33 @@ void Hold::note_obstacle(const std::shared_ptr<Task>& task) {
   if (!obstacle_ || task->number() < obstacle_->number()) obstacle_ = task;
 }
 
-void Hold::find_obstacle(bool among_receives) {
+void Hold::find_obstacle(bool among_messages) {
   const auto is_obstacle = [&](const auto& task) {
-    return task->is_receive() == among_receives && is_ours(*task) && is_in_the_way(*task);
+    return task->is_collective() != among_messages && is_ours(*task) && is_in_the_way(*task);
   };
   for (const auto& group : SharedGroup::all()) {
-    for (const Tasks& tasks : {group->unfinished(), group->backlog().sends()}) {
-      if (const auto found = std::ranges::find_if(tasks, is_obstacle); found != tasks.end()) note_obstacle(*found);
-    }
+    const Tasks tasks = group->unfinished();
+    if (const auto found = std::ranges::find_if(tasks, is_obstacle); found != tasks.end()) note_obstacle(*found);
   }
 }
 
 // A message that is copied later must not overwrite a newer one that has arrived in place. So the last comes first.
-bool Hold::secure_receives() {
+bool Hold::secure_messages() {
   Tasks posted;
-  for (const auto& group : SharedGroup::all()) std::ranges::move(group->backlog().receives(), back_inserter(posted));
+  for (const auto& group : SharedGroup::all()) {
+    std::ranges::move(group->backlog().sends(), back_inserter(posted));
+    std::ranges::move(group->backlog().receives(), back_inserter(posted));
+  }
   std::ranges::sort(posted, {}, &Task::number);
-  std::erase_if(posted, [this](const auto& receive) {
-    if (!is_ours(*receive)) return true;
-    const bool is_new = !receive->has_ended() && receive->hold();
+  std::erase_if(posted, [this](const auto& message) {
+    if (!is_ours(*message)) return true;
+    const bool is_new = !message->has_ended() && message->hold();
     std::unique_lock lock(per_process<Holds>().mutex);
-    if (is_new) held_.push_back(receive);
-    if (!receive->has_ended()) return false;
-    const bool is_in_an_outer_hold = receive->is_held() && std::ranges::count(held_, receive) == 0;
+    if (is_new) held_.push_back(message);
+    if (!message->has_ended()) return !message->is_receive();
+    const bool is_in_an_outer_hold = message->is_held() && std::ranges::count(held_, message) == 0;
     lock.unlock();
-    if (!is_in_an_outer_hold) receive->return_to_tensors();
+    if (!is_in_an_outer_hold) message->return_to_tensors();
     return true;
   });
   const auto stuck = std::find_if_not(posted.rbegin(), posted.rend(), std::mem_fn(&Task::begin_detour));
@@ -122,6 +124,14 @@ Tasks Hold::let_go() {
 }
 
 void Hold::end() {
+  std::unique_lock lock(per_process<Holds>().mutex);
+  const Tasks held = held_;
+  lock.unlock();
+  for (const auto& task : held) {  // A send goes on reading its tensor, and must not deliver freed memory.
+    const bool is_a_send = !task->is_collective() && !task->is_receive();
+    if (is_a_send && task->is_held() && !task->buffers().uses().front().place.is_valid())
+      task->group().abort(Place::kLoss);
+  }
   for (const auto& task : let_go()) task->return_to_tensors();
 }
 

@@ -5,9 +5,8 @@
 
 namespace taketurns::pytorch {
 
-/// Handlers may run once no collective or send is pending, and no callback is running. A posted receive may never end,
-/// so it is held instead: it goes on a detour, and its future stays open, until the hold ends or the program asks for
-/// it.
+/// Handlers may run once no collective is pending and no callback is running. A posted message may never end, so it is
+/// held instead: a receive goes on a detour, and futures stay open, until the hold ends or the program asks for them.
 ///
 /// Holds nest. These are called without the GIL.
 class Hold {
@@ -43,9 +42,9 @@ class Hold {
   bool is_ours(const Task& task) const;
   static bool has_one_on_this_thread();
   void note_obstacle(const std::shared_ptr<Task>& task);
-  /// Looks at the receives, or else at all other calls.
-  void find_obstacle(bool among_receives);
-  bool secure_receives();
+  /// Looks at the messages, or else at the collectives.
+  void find_obstacle(bool among_messages);
+  bool secure_messages();
   /// Returns the tasks that it held.
   Tasks let_go();
 
