@@ -193,21 +193,35 @@ void drop_replaced(std::vector<Rank>& ranks) {
                 [&](const Rank& rank) { return last_starts[seat(rank)] > std::max(rank.written, rank.started); });
 }
 
+/// Whether a flow leads between a job with groups and a process of another name without any, such as a checkpoint
+/// server.
+bool is_service(const Snapshot& one, const Snapshot& other) {
+  const auto has_groups = [](const Snapshot& each) {
+    return std::ranges::any_of(each.endpoints,
+                               [](const EndpointActivity& endpoint) { return !endpoint.groups.empty(); });
+  };
+  return one.process.job != other.process.job && has_groups(one) != has_groups(other) && one.process.is_job_named &&
+         other.process.is_job_named;
+}
+
 /// Processes form a job if one sends to another, or they share a group. Such sets form one job if a launcher has given
 /// them one name, and their ranks differ. Neither a group nor a name joins processes that never ran together.
 std::vector<std::vector<Rank>> sort_into_jobs(std::vector<Rank> ranks) {
   std::ranges::stable_sort(ranks, {}, &Rank::started);
   Partition jobs(ranks.size());
-  each_flow(ranks,
-            [&](const Place& from, const Place& to, const PeerActivity&) { jobs.join(from.process, to.process); });
+  each_flow(ranks, [&](const Place& from, const Place& to, const PeerActivity&) {
+    if (!is_service(*ranks[from.process].snapshot, *ranks[to.process].snapshot)) jobs.join(from.process, to.process);
+  });
   const auto lived_until = [](const Rank& rank) {
     return rank.written + (rank.snapshot->has_ended ? 0 : to_seconds(telemetry::kIdleInterval));
   };
-  std::map<uint64_t, size_t> last_members;
+  std::map<std::pair<uint64_t, std::string>, size_t> last_members;  // Jobs on other hosts may have the same addresses.
   for (size_t index = 0; index < ranks.size(); ++index) {
     for (const EndpointActivity& endpoint : ranks[index].snapshot->endpoints) {
       for (const GroupActivity& group : endpoint.groups) {
-        const size_t last = std::exchange(last_members.try_emplace(group.id, index).first->second, index);
+        const telemetry::ProcessIdentity& process = ranks[index].snapshot->process;
+        const std::pair key(group.id, process.is_job_named ? process.job : "");
+        const size_t last = std::exchange(last_members.try_emplace(key, index).first->second, index);
         if (ranks[index].started <= lived_until(ranks[last])) jobs.join(last, index);
       }
     }

@@ -13,7 +13,9 @@ using Kind = Finding::Kind;
 // A call that fails may still send, so only a success shows that a job with groups works.
 double last_work_of(const Job& job) {
   double last = -HUGE_VAL;
+  const bool has_numbers = std::ranges::any_of(job.ranks, [](const Rank& rank) { return rank.number >= 0; });
   for (const Rank& rank : job.ranks) {
+    if (has_numbers && rank.number < 0 && rank.groups.empty()) continue;  // It is only a transfer beside the job.
     for (const GroupActivity& group : rank.groups) {
       if (group.successes > 0) last = std::max(last, rank.sampled - to_seconds(group.since_success));
     }

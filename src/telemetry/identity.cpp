@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <climits>
 #include <random>
@@ -20,6 +21,8 @@ namespace {
 using Text = std::string_view;
 
 constexpr size_t kMaxName = 200;
+
+constinit std::atomic<bool> is_no_rank = false;
 
 struct Launcher {
   const char* rank;
@@ -80,6 +83,8 @@ std::string launched_job(Text host) {
 
 }  // namespace
 
+void disown_rank() { is_no_rank = true; }
+
 ProcessIdentity identify_process() {
   std::array<char, HOST_NAME_MAX + 1> host{};
   ::gethostname(host.data(), host.size() - 1);
@@ -92,6 +97,7 @@ ProcessIdentity identify_process() {
                           .instance = std::random_device()()};
   process.is_job_named = !process.job.empty();
   if (!process.is_job_named) process.job = Text(program_invocation_short_name).substr(0, kMaxName);
+  if (is_no_rank) return process;
   for (const auto& [rank, size] : kLaunchers) {
     process.rank = number_in(rank);
     if (process.rank < 0) continue;
