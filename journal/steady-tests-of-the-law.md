@@ -17,6 +17,10 @@ Each was played on fresh sets of seeds, with `TAKETURNS_FIRST_SEED`. If its mean
 | `EcmpScenario.*/crowded_pod` | Half have one or two over the bound, and the slowdown is 1.28 to 1.31, for 1.30. | The same, and the mean slowdown |
 | `Turns.AJobThatChanges*` | While the job is smaller it loses 7.7 ms, and 15 under `fair`, for a limit of half. `fair`'s figure varies from 10 to 17 over 30 seeds. | 90 seeds. That check is an expected failure, and the job's own loss has a ceiling of 8.8 ms. |
 
+The old checks of `BusyHost`, the long bursts and the pods stay too, on their old seeds, since they still pass. They can flip with any change of timing.
+**The old `Turns.AJobThatChanges*` fails since [the cures for stale state](wearing-off.md).** On its 30 seeds the job lost 7.2 ms against 15.9 under `fair` before them, and 7.9 against 10.0 after.
+Fresh seeds were played only after the cures, so it is not known whether they cost that job anything.
+
 `crowded_pod` was not among the nine. Other tests may be as chancy, since only these were played on fresh seeds.
 
 **No change of the law gave FSDP more margin.** On the same 100 seeds it has 0.942. Other openings, no early shift, another budget, a later floor, a gentler lead and later drains all gave 0.92 to 0.95.

@@ -60,6 +60,7 @@ TEST(BusyHost, ShortBurstsKeepTheirBoundBesideOneThatIsSentAhead) {
     const JudgedRun run = play_busy(job("long", 1, "50ms", "10MB") + job("short", 1, "150ms", "750KB"), 4, seed);
     EXPECT_GT(run.figures.bounds.judged, 15U);
     misses.add(run);
+    if (seed == kSeeds) misses.check(0);
   }
   misses.expect_at_most(0.002);  // One seed in 150 has a late burst.
 }

@@ -45,8 +45,11 @@ struct EcmpCase {
   Outcome play(uint64_t seed) const {
     const JudgedRun played(scenario({.seed = seed}));
     const auto& bounds = played.figures.bounds;
-    EXPECT_TRUE(played.verdicts.delivery_kept()) << played.summary();
+    EXPECT_TRUE(played.keeps_two_promises()) << played.summary();
     EXPECT_TRUE(played.keeps_three_promises() || bounds.over_equal_share_bound > 0) << played.summary();
+    if (most_over_bound_in_all == 0) {
+      EXPECT_LE(played.slowdown(), most_slowdown) << played.summary();
+    }
     return {played.slowdown(), bounds.over_replay_bound, bounds.over_equal_share_bound};
   }
 
@@ -82,6 +85,15 @@ class EcmpScenario : public testing::TestWithParam<EcmpCase> {};
 TEST_P(EcmpScenario, TakesTurnsWithinTheBound) {
   const std::string misses = GetParam().misses(6);
   expect_known_fault(!misses.empty(), misses, Shows::by_chance);
+}
+
+// Other seeds can miss these limits, so a harmless change of timing may too.
+TEST_P(EcmpScenario, KeepsEveryLimitOnItsOwnSeed) {
+  const JudgedRun played(GetParam().scenario({}), {.threads = kThreads});
+  SCOPED_TRACE(played.summary());
+  EXPECT_TRUE(played.keeps_three_promises());
+  EXPECT_LE(played.slowdown(), GetParam().most_slowdown);
+  EXPECT_LE(played.figures.bounds.over_replay_bound, GetParam().most_late);
 }
 
 INSTANTIATE_TEST_SUITE_P(, EcmpScenario,

@@ -14,12 +14,13 @@ struct JudgedRun {
 
   /// For the message of a failed assertion.
   std::string summary() const { return summarize(run, figures, verdicts); }
-  /// The first three are kept, unless the run had no outage to test the second one with.
-  bool keeps_three_promises() const {
-    const auto is_kept = [this](size_t index) { return verdicts.promises.at(index).outcome == Verdict::Outcome::kept; };
+  bool is_kept(size_t promise) const { return verdicts.promises.at(promise).outcome == Verdict::Outcome::kept; }
+  /// The first two are kept, unless the run had no outage to test the second one with.
+  bool keeps_two_promises() const {
     const bool had_no_outage = verdicts.promises[1].why_untested.starts_with("no outage");
-    return is_kept(0) && (is_kept(1) || had_no_outage) && is_kept(2);
+    return is_kept(0) && (is_kept(1) || had_no_outage);
   }
+  bool keeps_three_promises() const { return keeps_two_promises() && is_kept(2); }
   /// Infinite if there is no steady state.
   double slowdown() const {
     return figures.rhythm ? figures.rhythm->slowdown : std::numeric_limits<double>::infinity();

@@ -123,6 +123,12 @@ TEST_P(Sampled, EveryBurstKeepsTheBound) {
 
 INSTANTIATE_TEST_SUITE_P(, Sampled, testing::ValuesIn(samples()), testing::PrintToStringParamName());
 
+TEST(LongBursts, MakeNoneOfARingsLateOnTheFirstSeeds) {
+  MissCount misses;
+  for (uint64_t seed = 1; seed <= 5; ++seed) misses.add(JudgedRun(long_beside_short(seed)));
+  misses.check(0);
+}
+
 uint64_t overflowed(const sim::Playback& played) {
   uint64_t packets = 0;
   for (const PortCounters& port : played.ports) packets += port.overflowed;
