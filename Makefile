@@ -97,7 +97,8 @@ COMMIT_OF_0.2 = 1d80f44
 COMMIT_OF_0.3 = 4e64cbff
 COMMIT_OF_0.4 = 9a5212b5
 COMMIT_OF_0.5 = 0210fb3d
-RELEASES = 0.1 0.2 0.3 0.4 0.5
+COMMIT_OF_0.6 = fed8bf37
+RELEASES = 0.1 0.2 0.3 0.4 0.5 0.6
 program_of = $(abspath $(BUILD)-$(1)/build/taketurns)
 $(call program_of,%):
 	mkdir -p $(BUILD)-$* && git archive $(COMMIT_OF_$*) | tar -x -C $(BUILD)-$*

@@ -28,7 +28,7 @@ if os.environ.get("FORM") == "next":  # A new job follows a killed one on the sa
     seen = {job["name"]: f"{summary(job)}, {job['processes']} processes" for job in status_jobs()}
     verdict(seen.get("new") != "running, 2 processes", f"old was killed and new runs, and status says: {seen}")
 
-for host, name in zip(make_hosts(2), ("gpt", "bert")):
+for host, name in zip(make_hosts(2), ("gpt", "bert"), strict=True):
     port = 7100 if CONTROL and name == "bert" else 7000
     env = {"TAKETURNS_STATUS_DIR": "status", "TAKETURNS_JOB": name, "WORLD_SIZE": "2"}
     env["MEMBERS"] = f"127.0.0.1:{port} 127.0.0.1:{port + 1}"

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """Rank 0 of gpt and of bert each stream checkpoints to one server, which has the same status folder. Then rank 1 of
-gpt is killed, and rank 0 exits with an error. `status` shows neither job, but only "store: running". CONTROL=1 gives the
-server no status folder."""
+gpt is killed, and rank 0 exits with an error. `status` shows neither job, but only "store: running". CONTROL=1 gives
+the server no status folder."""
 
 import pathlib
 import sys

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
-"""A job's script exports TAKETURNS_JOB, and uploads a checkpoint in the background with `send`. During the upload, rank 1
-raises an exception, and both ranks exit with 1. `status` says `failed` for 30 s, and then forgets it. It says `ended`
-ever after. CONTROL=1 leaves the upload out."""
+"""A job's script exports TAKETURNS_JOB, and uploads a checkpoint in the background with `send`. During the upload,
+rank 1 raises an exception, and both ranks exit with 1. `status` says `failed` for 30 s, and then forgets it. It says
+`ended` ever after. CONTROL=1 leaves the upload out."""
 
 import pathlib
 import sys
