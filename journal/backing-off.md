@@ -19,6 +19,8 @@ The cases are `full-size-short`, `full-size-faults` and `full-size` of `bench/ma
 
 All 60 jobs went on calling after each fault. [Where the time goes](time-at-full-size.md) has their speed.
 
+**A second question.** A tester's nine fixes made retries quicker again, and joins, the law and small sends have changed since. Does the answer still hold at full size?
+
 ## The rule
 
 Every wait before a retry or a probe gets the flow's patience added. That is the greatest of three:
