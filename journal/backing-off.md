@@ -21,6 +21,13 @@ All 60 jobs went on calling after each fault. [Where the time goes](time-at-full
 
 **A second question.** A tester's nine fixes made retries quicker again, and joins, the law and small sends have changed since. Does the answer still hold at full size?
 
+It does. In two more runs of `full-size-faults`, on seeds 11 and 12, all jobs joined in 4.2 s and 3.4 s, and no sum was wrong.
+One rank reported a dead neighbour, most likely because the run had ended. All are killed at 96.0 s, its machine was still running ranks at 96.19 s, and the call that failed was due at 96.10 s.
+Errors carry no time, so that is not proven.
+
+The slowdowns were 1.94 and 1.88, with 207 of 912 and 156 of 936 calls late. The first three such runs had 1.63 to 1.72. These machines were others, and the worst had 63% of its time stolen.
+The two builds did not run by turns, so it is not known whether the later fixes cost speed.
+
 ## The rule
 
 Every wait before a retry or a probe gets the flow's patience added. That is the greatest of three:
@@ -62,7 +69,7 @@ Waiting 1 s in place of 0.1 s before a spare connection's plain dial made no dif
 
 ## Wrong guesses
 
-A tester found [nine more](bugs/back-off-slowed-healthy-paths.md). The runs on 50 machines and the ranges above are from before their fixes.
+A tester found [nine more](bugs/back-off-slowed-healthy-paths.md). The first five runs on 50 machines and the ranges above are from before their fixes.
 
 - **Every timed packet updates the last round trip.** After a freeze, the acks of two rounds came together, and a lag of 20 s kept a flow from sending its Hello. The search of groups found that.
 - **An urgent window that halves on loss,** for small messages. Twenty self-clocked windows keep a queue standing, and the law's level is tens of microseconds. A neighbour's burst took

@@ -19,7 +19,8 @@ Each was played on fresh sets of seeds, with `TAKETURNS_FIRST_SEED`. If its mean
 
 The old checks of `BusyHost`, the long bursts and the pods stay too, on their old seeds, since they still pass. They can flip with any change of timing.
 **The old `Turns.AJobThatChanges*` fails since [the cures for stale state](wearing-off.md).** On its 30 seeds the job lost 7.2 ms against 15.9 under `fair` before them, and 7.9 against 10.0 after.
-Fresh seeds were played only after the cures, so it is not known whether they cost that job anything.
+That is chance, and no cost of the cures. On three fresh sets of 90 seeds, the job lost 7.1, 7.4 and 7.7 ms before them, and 7.6, 7.3 and 7.5 after.
+That is 0.53, 0.47 and 0.48 of `fair`'s loss before, and 0.55, 0.46 and 0.48 after, so both laws miss the limit on the same set.
 
 `crowded_pod` was not among the nine. Other tests may be as chancy, since only these were played on fresh seeds.
 
