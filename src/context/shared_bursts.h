@@ -18,11 +18,14 @@ class SharedBursts {
   void declare(Bytes size, Time now) { locked()->declare(size, latest(now)); }
   void suggest(Bytes size, Time now) { locked()->suggest(size, latest(now)); }
   void set_computing(bool is_computing, Time now) {
-    computing_ = is_computing;
+    computing_ = is_computing ? Word::yes : Word::no;
     locked()->set_computing(is_computing, latest(now));
   }
   /// What the job has last said, if it has ever.
-  std::optional<bool> computing() const { return computing_; }
+  std::optional<bool> computing() const {
+    const Word word = computing_;
+    return word == Word::none ? std::nullopt : std::optional(word == Word::yes);
+  }
   void on_call_begun(Bytes size) { locked()->on_call_begun(size); }
   void on_call_ended(Time now) { locked()->on_call_ended(latest(now)); }
   void on_queued(BurstPart& part, Bytes size, Time now) { change(&BurstTracker::on_queued, part, size, now); }
@@ -63,6 +66,8 @@ class SharedBursts {
   BurstStatistics statistics() const { return locked()->statistics(); }
 
  private:
+  enum class Word : uint8_t { none, yes, no };  // An atomic optional would need libatomic under Clang.
+
   struct Locked {
     BurstTracker* operator->() const { return &tracker; }
 
@@ -88,7 +93,7 @@ class SharedBursts {
 
   const bool is_shared_;
   std::atomic<int> busy_flows_ = 1;  // Flows read it for each batch.
-  std::atomic<std::optional<bool>> computing_;
+  std::atomic<Word> computing_ = Word::none;
   alignas(64) mutable std::mutex mutex_;
   mutable Time latest_ = Time::min();
   mutable BurstTracker tracker_;
