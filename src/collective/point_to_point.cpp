@@ -65,7 +65,10 @@ size_t PointToPoint::class_of(size_t size) { return size <= kMaxEagerBytes ? kSm
 Channels PointToPoint::make_rendezvous(size_t size_class) {
   const auto on_change = [this, size_class](int peer) { guarded([&] { advance_rendezvous(peer, size_class); }); };
   return {membership_.roster(),
-          {.kind = size_class == kSmall ? "p2p-held" : "p2p-bulk", .window = Bytes(0), .on_change = on_change}};
+          {.kind = size_class == kSmall ? "p2p-held" : "p2p-bulk",
+           .window = Bytes(0),
+           .on_change = on_change,
+           .is_asked_for = true}};
 }
 
 PointToPoint::Pending PointToPoint::pending(int peer, int tag, const MessageTerms& terms, Completion completion) {

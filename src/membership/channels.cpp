@@ -173,11 +173,11 @@ bool Channels::check_sender(int peer, Link& link, std::vector<std::function<void
   const Time now = transport_.awake();
   const bool opens = is_opening(link.sender.get());
   if (opens) redirect(peer, link);
+  const bool is_peer_ready = options_.is_asked_for || (link.receiver && !is_opening(link.receiver.get()));
   const bool is_blocked =
-      is_stalled(link.sender.get()) ||
-      (opens && link.receiver && !is_opening(link.receiver.get()) && roster_.transport.is_unanswered(link.dialled));
+      is_stalled(link.sender.get()) || (opens && is_peer_ready && roster_.transport.is_unanswered(link.dialled));
   link.blocked_since = is_blocked ? std::optional(link.blocked_since.value_or(now)) : std::nullopt;
-  const bool is_new = opens || (!link.sender && link.turn == Turn::taken && roster_.has_joined);
+  const bool is_new = opens ? !options_.is_asked_for : !link.sender && link.turn == Turn::taken && roster_.has_joined;
   if (is_new ? now >= link.wanted_since + kTimeToOpen : is_blocked)
     reports.emplace_back([=, this] { roster_.on_stuck(peer, !is_new); });
   if (link.blocked_since && now >= *link.blocked_since + roster_.silence) {

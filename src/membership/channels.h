@@ -30,6 +30,8 @@ class Channels {
     /// Further senders wait in line, since the retries of hundreds would leave a busy host no time to answer any. One
     /// that opens late holds up the rest, so this suits only calls that need all their peers.
     size_t max_opening = SIZE_MAX;
+    /// A sender opens only when its peer has asked for data, so it is judged as an open one from the start.
+    bool is_asked_for = false;
     Dealer* dealer = nullptr;  // With one, the streams are dealt, and its rules hold for their messages.
   };
 

@@ -139,6 +139,22 @@ TEST(Firewalls, ThatLetARankOnlyDialOutFailTheGroupAtTheSilence) {
   job.expect_others_name(1, "at");
 }
 
+// The request has arrived, so only the data's own stream, which has yet to open, is left to show the cut.
+TEST(Firewalls, ThatCloseBeforeAFirstLargeMessageFailTheGroupAtTheSilence) {
+  SimulatedJob job(2, 1, {.timeout = 60s, .silence = 3s});
+  job.send(1);
+  job.pass(1s);
+  job.data[0] = job.data[1] = pattern(0, 100'000);
+  job.send_to(0, 1);
+  job.pass(1s);
+  job.passes = [port = job.hosts[1].address().port](const sim::Datagram& datagram) {
+    return (datagram.to != 1 || datagram.to_port != port) && (datagram.from != 1 || datagram.from_port != port);
+  };
+  job.receive_from(1, 0);
+  job.pass(4s);
+  EXPECT_THAT(job.error_of(0), HasSubstr("rank 0 has been unable to dial it for 3s"));
+}
+
 bool is_on_a_dead_path(const sim::Datagram& datagram, uint64_t seed) {
   const uint64_t hosts = datagram.from << 8 | datagram.to;
   return Random(seed).branch("path", (hosts << 16 | datagram.from_port) << 16 | datagram.to_port).chance(0.5);
